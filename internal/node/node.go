@@ -166,6 +166,7 @@ func (n *Node) Advance() env.Instant {
 	n.readClock()
 	if n.now >= n.getNextTick() {
 		n.runTick()
+		n.agent.ObserveCompleteEpoch(n.partition.GetEpochMachine().GetProgress().Snapshot.Epoch)
 	}
 	deadline := min(n.getNextTick(), n.agent.Advance(), n.partition.AdvanceCatchUp(), n.partition.AdvanceTransactions())
 	n.partition.FlushReplicas()

@@ -172,10 +172,10 @@ func (t *Tracker) updateStalls(progress []epoch.Progress, now env.Instant) {
 	t.stalls = stalls
 }
 
-// TakeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync only
-// the creation of a snapshot does, so the floor travels only with the periodic reports and their answers.
+// TakeFloorChange reports whether responses may be waiting for a change of the floor since the last call. In sync without
+// the change feed, only the creation of a snapshot does, so the floor travels with the periodic reports and their answers.
 func (t *Tracker) TakeFloorChange() bool {
-	if t.state.Mode.ActiveID.GetMode() == base.ModeSync {
+	if t.state.Mode.ActiveID.GetMode() == base.ModeSync && t.state.Settings.FeedRetention == 0 {
 		return false
 	}
 	t.refresh()

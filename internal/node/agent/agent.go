@@ -42,6 +42,8 @@ type Agent struct {
 	settings   topology.Settings
 	// settingsVersion is zero until a leader of this generation has sent settings to this process.
 	settingsVersion uint64
+	// completeEpoch is the last argument of ObserveCompleteEpoch that has caused a report.
+	completeEpoch base.Epoch
 	// storedSettingsVersion is the controlpb.MembershipRecord.SettingsVersion of settings, also after a restart.
 	storedSettingsVersion uint64
 	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.

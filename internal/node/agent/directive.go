@@ -92,11 +92,19 @@ func (a *Agent) receiveFloor(directive *controlpb.Directive) error {
 		return err
 	}
 	a.host.StoreFloor(proposed, func() {
-		if a.host.GetIdentity().StateID.GetMode() != base.ModeSync { // Responses wait for the confirmation.
+		if a.host.GetIdentity().StateID.GetMode() != base.ModeSync || a.settings.FeedRetention > 0 { // Responses wait for the confirmation.
 			a.ReportNow()
 		}
 	})
 	return nil
+}
+
+// ObserveCompleteEpoch takes the epoch of the node's complete snapshot. The change feed waits for the floor, which needs its report.
+func (a *Agent) ObserveCompleteEpoch(epoch base.Epoch) {
+	if epoch != a.completeEpoch && a.settings.FeedRetention > 0 {
+		a.completeEpoch = epoch
+		a.ReportNow()
+	}
 }
 
 // HasControllerContact reports whether a controller leader answers the node's reports.

@@ -102,6 +102,9 @@ func (p *Partition) runSnapshotTick() {
 		return
 	}
 	if p.isInSecondarySite() {
+		if p.settings.FeedRetention > 0 { // The floor determines the lag of the feed.
+			p.epochs.ExpediteProgress(p.now)
+		}
 		p.epochs.UpdateProgress(p.now, p.topology, func(shard base.ShardID) *epoch.Replica {
 			if r := p.findReplica(shard); r != nil && !r.group.IsLogOnly() && !r.hasConflict {
 				return &r.epochs

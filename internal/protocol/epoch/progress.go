@@ -40,6 +40,8 @@ type progressState struct {
 	// updateAt is when UpdateProgress next examines the replicas, unless the catalog's newest epoch exceeds catalogEpoch.
 	updateAt     env.Instant
 	catalogEpoch base.Epoch
+	// expeditedAt is an earlier value for updateAt, or zero.
+	expeditedAt env.Instant
 	// At witnessVersion, a result of Host.GetReplicaVersion, every assigned replica shared its closure with one of
 	// witnesses, and none was missing. It is zero otherwise.
 	witnessVersion uint64
@@ -78,6 +80,16 @@ func (m *Machine) ResetReplicas(replicas iter.Seq[*Replica]) {
 
 // GetProgress returns the durable result of UpdateProgress.
 func (m *Machine) GetProgress() Progress { return m.progress.durable }
+
+// ExpediteProgress, called before UpdateProgress, makes that examine the replicas as soon as the closures of a new snapshot are due.
+// Otherwise the floor is a quarter of a second later.
+func (m *Machine) ExpediteProgress(now env.Instant) {
+	if p := &m.progress; m.catalog.GetNewest().Epoch != p.catalogEpoch {
+		p.expeditedAt = now.Add(timing.ClosureDelay + timing.TickInterval/2)
+	} else if p.expeditedAt != 0 {
+		p.updateAt, p.expeditedAt = min(p.updateAt, p.expeditedAt), 0
+	}
+}
 
 // UpdateProgress should be called at every tick on a node of the secondary site. findReplica returns nil for a shard
 // of which the node has no replica with data.
