@@ -15,7 +15,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Request IDs | One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestOrdinaryJitterChangesNoRole`, `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit. Of 40 seeds the first fails in 2, and the others in none. `TestMergedExportKeepsKeysThatOnlyPromotedSiteRetained` fails in 7 of 16, in which its first payments are exported unmerged |
 | No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow, or 52 at a load average of 50 to 140 on 32 cores |
-| Unexplained failures under load | `TestSimultaneousDialsConverge` once counted a third connection, probably because a node saw the losing connection end before it adopted its own. `TestProxyCallsSucceedWhileNodeHangs` failed once |
+| Unexplained failures under load | `TestProxyCallsSucceedWhileNodeHangs` failed once |
 | A link process that did not listen | In one CI run on 7ebb1220, the link emulator of release 3 ran for 2 minutes without accepting a connection, before any server of `TestCopiedDisksRefuseLaterToken` had started. 25,719 starts of that binary under load did not repeat it, and its start has no blocking call. The error now includes the last dial error and the log |
 | The manual | The figures under "Measured on an earlier release" in performance.md have not been repeated on cluster version 5 |
 | Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ForgetDirectives` exempts one test from the check of announced state IDs. `ErrPartsMerged` exempts a whole shard from the checks of an export. On real processes, only an `apply` checks the export of removed writes. A fifth of the random promotions are plain, instead of two fifths |

@@ -115,7 +115,6 @@ func (c *channel) writeLocked(head, tail []byte) bool {
 // resumeLocked makes the current connection usable and writes the queued frames to it.
 func (c *channel) resumeLocked() {
 	c.isStalled = false
-	c.stopDialLocked()
 	if len(c.oldQueue)+len(c.queue) > 0 {
 		c.writeLocked(c.oldQueue, c.queue)
 	}
@@ -144,6 +143,7 @@ func (c *channel) checkProgress(now time.Time) {
 		c.isStalled = true
 		c.startDialLocked()
 	} else if c.isStalled {
+		c.stopDialLocked()
 		c.resumeLocked()
 	}
 }
@@ -171,25 +171,32 @@ func readSocketState(socket *poller.Socket) (state socketState) {
 func (c *channel) adoptConnection(candidate *connection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	previous := c.current
+	previous, dialsPreferred := c.current, c.transport.options.Self.ID < c.peer.id
 	switch {
 	case previous == nil:
 	case c.isStalled:
 		// A reset discards the unacknowledged bytes, which would otherwise arrive seconds late.
 		previous.socket.Reset()
 	case previous.isPreferred && !candidate.isPreferred && candidate.establishedAt.Sub(previous.establishedAt) < collisionWindow:
-		candidate.retire()
+		candidate.retire(!dialsPreferred)
 		return
 	default:
-		previous.retire()
+		previous.retire(!dialsPreferred || !candidate.isPreferred)
 	}
 	c.current = candidate
+	// A preferred dial runs to the end of its attempt. The peer may have adopted it already, and retired candidate.
+	if candidate.isPreferred || !dialsPreferred {
+		c.stopDialLocked()
+	}
 	c.resumeLocked()
 }
 
-// retire ends the sending half. Frames in flight in either direction are still delivered.
-func (c *connection) retire() {
-	c.socket.CloseWriteAfterDrain()
+// retire ends the connection, and frames in flight in either direction are still delivered. endsSending is false if
+// the peer may not have adopted the successor yet: it would dial again, and it ends this connection itself.
+func (c *connection) retire(endsSending bool) {
+	if endsSending {
+		c.socket.CloseWriteAfterDrain()
+	}
 	_ = c.socket.SetDeadline(time.Now().Add(retireTimeout))
 }
 
@@ -233,6 +240,16 @@ func (c *channel) stopDialLocked() {
 	}
 }
 
+// stopUnneededDial ends the dial of ctx if there is a usable connection, and reports whether that dial has ended.
+func (c *channel) stopUnneededDial(ctx context.Context) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if ctx.Err() == nil && c.isUsableLocked() {
+		c.stopDialLocked()
+	}
+	return ctx.Err() != nil
+}
+
 func (c *channel) resetBackoff() {
 	select {
 	case c.backoffReset <- struct{}{}:
@@ -242,13 +259,13 @@ func (c *channel) resetBackoff() {
 
 func (c *channel) dialUntilConnected(ctx context.Context) {
 	timeout := dial.FirstHandshakeTimeout
-	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
+	for interval := minRedialInterval; !c.stopUnneededDial(ctx); interval = min(2*interval, maxRedialInterval) {
 		established, err := c.transport.dialPeer(ctx, c.peer, c.lane, timeout)
 		if err == nil {
 			c.transport.serveConnection(c, established)
 			return
 		}
-		if ctx.Err() != nil {
+		if c.stopUnneededDial(ctx) {
 			return
 		}
 		if errors.Is(err, context.DeadlineExceeded) {
