@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -42,7 +43,11 @@ func (r *replica) updateStatus() (isWaiting bool) {
 	isServing := hasQuorum && r.group.HasCommittedInTerm() && !r.group.IsLogOnly() && !r.leadership.removal.IsLocked()
 	r.setStatus(shardstatus.Serving, isServing)
 	r.setStatus(shardstatus.UnderReplicated, isServing && r.isUnderReplicated())
-	r.setStatus(shardstatus.Unprotected, isServing && !r.isProtected())
+	isUnprotected := isServing && !r.isProtected()
+	if !isUnprotected && l.status.Has(shardstatus.Unprotected) { // The next plan may be late, and a report must show what protects the shard.
+		r.setStatus(shardstatus.ThirdVoter, membership.HasThirdVoter(r.buildView()))
+	}
+	r.setStatus(shardstatus.Unprotected, isUnprotected)
 	r.setStatus(shardstatus.SingleDisk, l.status.Has(shardstatus.Unprotected) && r.commitsAlone())
 	r.setStatus(shardstatus.Unconfirmed, isServing && !r.reachesCopyInEachSite())
 	r.setStatus(shardstatus.Blocked, hasQuorum && isWaiting && r.isBlocked(now.Sub(l.waitingSince)))

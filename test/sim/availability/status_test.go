@@ -313,3 +313,20 @@ func TestFenceNamesNodesWithEmptyDirectories(t *testing.T) {
 		require.ErrorContains(t, err, "the data directories of n3, n4 are empty")
 	})
 }
+
+// Slow round trips within the site make its nodes plan membership steps less often.
+func TestStatusCountsThirdVoterAsSoonAsItProtects(t *testing.T) {
+	const shardCount = 300
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: shardCount}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.Network.GetExtraDelay = func(*sim.Frame) time.Duration { return 5 * time.Millisecond }
+		defer c.Network.CutLink()()
+		c.WaitUntil("every shard is unprotected", time.Minute, func() bool { return c.GetSummary().UnprotectedShardCount == shardCount })
+		c.WaitUntil("every shard has a third voter", time.Minute, func() bool {
+			status := c.GetSummary()
+			require.GreaterOrEqual(t, int(status.UnprotectedShardCount+status.ThirdVoterShardCount), shardCount)
+			return status.ThirdVoterShardCount == shardCount
+		})
+	})
+}
