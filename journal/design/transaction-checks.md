@@ -70,6 +70,21 @@ Eleven of 3,000 recovery seeds from 96000000 failed on commit 0e2b9e3e. Each see
 
 On commit b9b89923, seed 95000447 of 600 had a `dr import` that left out a shard with a damaged record. That was right: the test damages a key only if a running replica has it, and took a log-only one for that.
 
+The next 3,000 recoveries, from 97000000 and with those corrections, had 8 failures. Smaller runs found four more.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 97000569 | No export has a part of an acknowledged transfer | [A bug that lost data](../bugs/undone-intent-lost.md) |
+| 97002304 | The run of `apply` lists an `earlier_conflict` that the dry run does not | A bug. A restore had imported the result of an addition, so the shard did not rebase it. The dry run now infers that from the absent preview |
+| 97000416 | A restore is in only one shard after a plain promotion without a node | The model lacked this documented outcome |
+| 97000362 | `dr audit` lists partial transactions | The model ignored a confirmed split if that promotion interrupted a restore |
+| 97001925, 97002006 | Wrong keys, and the replay of an absent write | The model, for a request that was executed again after its deduplication window |
+| 97000096 | No conflict is listed after a restore | The model. The restore had brought back an earlier execution of that request |
+| 97001803 | A nil topology | The test, after all nodes had restarted |
+| 7078 | An incremental backup scans | The model. The only node that knew the base was down |
+| 7162, 7170 | `dr fence` refuses | The model, by their logs: the test had stopped a node that the fence needed. They were not replayed with the corrections |
+| 7149 | `dr import` leaves out a shard | Not examined. It has the symptom of 95000447, and preceded that correction |
+
 ## Not covered
 
 - The simulated clients bypass the router. The independent check uses every interface.
