@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -53,6 +51,21 @@ func (c *Cluster) ServeLink(ctx context.Context) error {
 	return c.stopAfterOwner(ctx)
 }
 
+// RestartLink replaces the link process, and keeps the ports of stopped servers reserved meanwhile.
+func (c *Cluster) RestartLink(ctx context.Context) error {
+	cluster, err := c.LoadConfig()
+	if err != nil {
+		return err
+	}
+	var ports portReservation
+	defer ports.releasePorts()
+	ports.reserveServerAddresses(cluster)
+	if err := c.KillProcesses(ctx, LinkName); err != nil {
+		return err
+	}
+	return c.StartProcesses(ctx, LinkName)
+}
+
 func (c *Cluster) stopAfterOwner(ctx context.Context) error {
 	if _, err := os.Stat(c.getOwnerPath()); errors.Is(err, os.ErrNotExist) {
 		<-ctx.Done()
@@ -79,18 +92,7 @@ func (s *linkServer) loadCluster() (*config.Cluster, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	nodes := slices.Clone(cluster.Nodes)
-	if cluster.Arbiter != nil {
-		nodes = append(nodes, *cluster.Arbiter)
-	}
-	for _, node := range nodes {
-		for _, text := range []string{node.Addresses.Peer, node.Addresses.Stream, node.Addresses.GRPC, node.Addresses.HTTP} {
-			if address, err := netip.ParseAddrPort(text); err == nil && address.Addr().Is4() {
-				// This fails while a process listens on the port, which then needs no reservation.
-				_ = s.ports.reserveAddress(address)
-			}
-		}
-	}
+	s.ports.reserveServerAddresses(cluster)
 	return cluster, nil
 }
 

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/config"
 )
 
 // A cluster's ports lie below Linux's default ephemeral range. So no outgoing connection takes one while nothing
@@ -63,6 +66,22 @@ func (r *portReservation) reserveFreeAddress() (address netip.AddrPort, err erro
 		}
 	}
 	return address, err
+}
+
+// reserveServerAddresses reserves the ports of every server of cluster.
+func (r *portReservation) reserveServerAddresses(cluster *config.Cluster) {
+	nodes := slices.Clone(cluster.Nodes)
+	if cluster.Arbiter != nil {
+		nodes = append(nodes, *cluster.Arbiter)
+	}
+	for _, node := range nodes {
+		for _, text := range []string{node.Addresses.Peer, node.Addresses.Stream, node.Addresses.GRPC, node.Addresses.HTTP} {
+			if address, err := netip.ParseAddrPort(text); err == nil && address.Addr().Is4() {
+				// This fails while a process listens on the port, which then needs no reservation.
+				_ = r.reserveAddress(address)
+			}
+		}
+	}
 }
 
 // reserveAddress reserves an address that another portReservation may hold too.

@@ -19,8 +19,7 @@ import (
 func finishUpgrade(t *testing.T, f *e2e.Fixture, generation uint32, expected map[string]storedValue) {
 	require.Len(t, expected, int(generation)*(keyCount-1))
 	// The link emulator parses prefaces, so it needs the new binary too.
-	require.NoError(t, f.Cluster.KillProcesses(t.Context(), devcluster.LinkName))
-	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.LinkName))
+	require.NoError(t, f.Cluster.RestartLink(t.Context()))
 	require.NoError(t, f.Cluster.StartProcesses(t.Context(), devcluster.TargetAll))
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return !status.Stale && status.Generation == generation && status.ServingShardCount == shardCount
