@@ -49,8 +49,9 @@ repeated `revert` skipped shards without the flag. Locks, escrow, fences and hel
 The ledgers permit any conflict, so they cannot find a false one. `TestRandomInterleavingsReturnWithAcknowledgedValues` permits none. It was written to break `deferPrepares`, and did not, although 2 of 90 seeds fail without that function.
 In 1 of 180 seeds it found that a returned sum overtook a returned part, which made the later puts of that key `key_changed`. The record of each rebased sum corrects that too, so a wait for the part was removed again.
 
-The first resolutions of the random recoveries booked one transfer twice: a `restore` of the old site's backup had brought it back, and its request ID had expired. No shard can tell, so the manual
-now says that.
+The first resolutions of the random recoveries booked one transfer twice: a `restore` of the old site's backup had brought it back, and its request ID had expired. A warning in the manual was the first answer,
+but each shard already stores the range of such a restore for `apply`. A resolution now checks its additions against that, and ends with `restored`. The check is by epoch for the backup of the export's own
+generation. It refuses needlessly after a backup of another generation, which may have executed the transaction, and after a restore that was undone. A salvage that drops the range defeats it.
 
 ## Sweeps
 

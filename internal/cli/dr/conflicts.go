@@ -160,7 +160,7 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	}
 	if err == nil && failureCount > 0 {
 		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,
-			fmt.Errorf("--%s has failed for %d of %d conflicts%s", verb, failureCount, len(items), explainChangedCounters(resolved)))
+			fmt.Errorf("--%s has failed for %d of %d conflicts%s%s", verb, failureCount, len(items), explainChangedCounters(resolved), explainRestoredAdditions(resolved)))
 	}
 	return errors.Join(explainRecoveryError(err), flags.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow("ID", "OUTCOME")
@@ -178,6 +178,15 @@ func explainChangedCounters(resolved []reconcile.ResolvedItem) string {
 	}
 	return fmt.Sprintf("; %s means that the exported sum of a counter would overwrite the additions since the promotion, so nothing of that transaction is written: "+
 		"compare the values with `twinkv dr conflicts list %s`, repeat the transaction in the application, and --discard it", reconcile.OutcomeCounterChanged, resolved[index].ID)
+}
+
+// explainRestoredAdditions is explainChangedCounters for reconcile.OutcomeRestored.
+func explainRestoredAdditions(resolved []reconcile.ResolvedItem) string {
+	if !slices.ContainsFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomeRestored }) {
+		return ""
+	}
+	return fmt.Sprintf("; %s means that a restored backup from before a promotion may include an addition of the transaction, so nothing of it is written: "+
+		"repeat in the application what the keys lack, and --discard it", reconcile.OutcomeRestored)
 }
 
 func recordConflicts(globals *cmdutil.Globals, command *cobra.Command, list *reconcile.WorkList, detail string) error {

@@ -14,7 +14,7 @@ import (
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last six.
+// The values of Outcome. The conflict stays open after the last seven.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -30,6 +30,8 @@ const (
 	OutcomeRetried Outcome = "retried"
 	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
 	OutcomePartsMissing Outcome = "parts_missing"
+	// OutcomeRestored means that the transaction has an addition, which a restored backup from before a promotion may include.
+	OutcomeRestored Outcome = "restored"
 	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
 	OutcomeEarlierOpen Outcome = "earlier_open"
 )
@@ -139,6 +141,7 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 	parts := make([]command.ReappliedPart, len(shards))
 	for index, shard := range shards {
 		header := t.Reapplication
+		header.Epoch = item.Epoch
 		if header.Writes, header.Part.PartCount = writesByShard[shard], len(shards); index > 0 {
 			header.Requests, header.Resolution, header.Part.PartCount = nil, command.Resolution{}, 0
 		}
@@ -167,7 +170,7 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
-var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried, OutcomePartsMissing}
+var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried, OutcomePartsMissing, OutcomeRestored}
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
@@ -192,6 +195,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeRetried, nil
 	case command.StatusPartsMissing:
 		return OutcomePartsMissing, nil
+	case command.StatusSuperseded:
+		return OutcomeRestored, nil
 	case command.StatusConflictUnknown:
 		return "", fmt.Errorf("%w: a recovery has dropped ID=%s; apply its export again", ErrConflictUnknown, item.GetID())
 	default:

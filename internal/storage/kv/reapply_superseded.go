@@ -149,6 +149,14 @@ func (b *Batch) storeLaterRewind(handle *shardHandle, record *command.RequestRec
 // FindSupersededWrite finds a write whose outcome a restore or a revert since the promotion has decided, although it
 // did not have to change the key.
 func (s *reapplyShard) FindSupersededWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error) {
+	return s.findCoveredWrite(rules, writes, true)
+}
+
+func (s *reapplyShard) FindRestoredWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error) {
+	return s.findCoveredWrite(rules, writes, false)
+}
+
+func (s *reapplyShard) findCoveredWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite, includesReverts bool) (int, error) {
 	list, err := s.batch.loadSupersededList(s.handle, uint32(rules.Generation))
 	if err != nil {
 		return -1, err
@@ -157,7 +165,7 @@ func (s *reapplyShard) FindSupersededWrite(rules *command.ReapplicationRules, wr
 	for rangeIndex, superseded := range list.records {
 		for index := range writes {
 			write := &writes[index]
-			if superseded.Rewind != nil || !superseded.SupersedesWrite(write, rules.Epoch) {
+			if superseded.Rewind != nil || superseded.IsRevertedRange() && !includesReverts || !superseded.SupersedesWrite(write, rules.Epoch) {
 				continue
 			}
 			// An undone restore keeps its range: the last writes of its keys are conflicts, so only earlier ones would return.

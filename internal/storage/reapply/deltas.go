@@ -2,7 +2,9 @@ package reapply
 
 import (
 	"cmp"
+	"math"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -57,6 +59,33 @@ func (t *Transaction) checkReplacedCounters(part *command.Reapplication) (confli
 		return selectStatus(mayBeSum && current.Version > write.Version, command.StatusCounterChanged), err
 	})
 }
+
+// checkRestoredAdditions finds, in a resolution, an addition that a restored backup from before a promotion may include. epoch is
+// that of the transaction in the generation of its export. A backup of another generation has it if that had executed it, which is unknown.
+func (t *Transaction) checkRestoredAdditions(part *command.Reapplication, epoch base.Epoch) (conflict, error) {
+	var additions []command.ExportedWrite
+	for _, write := range part.Writes {
+		if t.header.IsMultiTag() { // The work list has one version for all shards.
+			write.Version, epoch = math.MaxInt64, max(epoch, lowestEpoch)
+		}
+		if write.Delta != nil {
+			additions = append(additions, write)
+		}
+	}
+	for generation := t.header.GetID().Generation; generation <= t.context.LastGeneration && len(additions) > 0; generation++ {
+		rules := command.ReapplicationRules{Generation: generation, Epoch: lowestEpoch}
+		if generation == t.header.Generation {
+			rules.Epoch = epoch
+		}
+		if index, err := t.shard.FindRestoredWrite(&rules, additions); index >= 0 || err != nil {
+			return conflict{status: command.StatusSuperseded}, err
+		}
+	}
+	return conflict{}, nil
+}
+
+// lowestEpoch precedes the snapshot of every backup.
+const lowestEpoch base.Epoch = 1
 
 // counter is the value to which a delta is added.
 type counter struct {

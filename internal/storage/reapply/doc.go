@@ -15,6 +15,7 @@
 //   - A conflict extends to the later transactions that use one of its written keys, unless both only add to it.
 //   - The work list keeps the writes of a conflict until one resolution executes or discards it (work_list.go).
 //   - No resolution replaces a counter that a client has added to since the promotion with an exported sum.
+//   - No resolution repeats an addition that a restored backup from before a promotion includes.
 //   - A multi-tag transaction is executed at most once, as a new attempt with new versions, or else is one item in the work list of
 //     its home (parts.go). A part that a retained intent has written is never executed again.
 //   - A transaction that is in the exports of two consecutive promotions is executed once, in either order.

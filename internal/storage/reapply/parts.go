@@ -92,8 +92,8 @@ func (t *Transaction) describeItem(isReplayed bool) command.Result {
 
 func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, error) {
 	if t.header.IsResolution() {
-		if t.header.OverridesRejection {
-			return conflict{}, nil
+		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil || t.header.OverridesRejection {
+			return restored, err
 		}
 		return t.checkRequests(part)
 	}

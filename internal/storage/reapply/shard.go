@@ -70,6 +70,8 @@ type Shard interface {
 	FindEvent(generation base.Generation, event Event, subject []byte) (Evidence, error)
 	// FindSupersededWrite returns the index of a write whose outcome a restore or a revert since the promotion has decided, or -1.
 	FindSupersededWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error)
+	// FindRestoredWrite is FindSupersededWrite without the reverts, which bring back no dropped write.
+	FindRestoredWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error)
 	// FindIssuingGeneration returns the generation that issued version.
 	FindIssuingGeneration(version base.Version) base.Generation
 	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With

@@ -237,6 +237,9 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 			return command.Result{Status: retry.status}, true, nil
 		}
 	}
+	if restored, err := t.checkRestoredAdditions(part, t.item.Epoch); restored.isSet() || err != nil {
+		return command.Result{Status: restored.status}, restored.isSet(), err
+	}
 	if replaced, err := t.checkReplacedCounters(part); replaced.isSet() || err != nil {
 		return command.Result{Status: replaced.status, FailedCondition: replaced.writeIndex}, replaced.isSet(), err
 	}

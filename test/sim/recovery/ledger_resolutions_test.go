@@ -9,7 +9,7 @@ import (
 )
 
 // resolveTransfers resolves some open conflicts of transactions across tags. `--apply` ignores conditions and earlier rejections,
-// which the ledger's model cannot express, and repeats what a backup of the old site has restored. Those transactions are discarded.
+// which the ledger's model cannot express, so those transactions are discarded.
 func (s *scenario) resolveTransfers() {
 	var output struct {
 		Conflicts []struct {
@@ -33,8 +33,7 @@ func (s *scenario) resolveTransfer(id string, t lostTransfer) {
 		return call.Transaction == t.Transaction && call.IsAnswered() && !call.IsAcknowledged()
 	}
 	action, call := "--discard", &bank.Call{}
-	mayBeRestored := s.hasRewoundLedgers && t.ledger.FindApplied(t.ledger.GetSegment().Values).Contains(t.Transaction)
-	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) && !mayBeRestored {
+	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) {
 		action, call = "--apply", t.ledger.StartCall(t.Transaction, "", s.GetTime())
 	}
 	result := s.runWithSignals("dr", "conflicts", "resolve", id, action, "--reason", "simulation")
