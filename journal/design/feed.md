@@ -31,8 +31,16 @@ A forced recovery ends every earlier cursor, even with the verdict `no-data-loss
   found that in 3 of 5 runs, and the drill in 1 of 100 seeds. Such an addition is now a delta, and the drill sends transfers during `apply`.
 - The first run found a consumer that waited forever with an expired cursor: a node without replicas has no catalog, and so never agreed.
 
+## A stalled switchover
+
+The floor describes only the secondary site. During a stalled switchover that site can hold a shard's majority, commit in async and complete the floor alone, and the primary site can then be promoted.
+The feed delivered such a write. A default consumer now skips those replicas, as a snapshot read that requires both sites does, and so waits for one in the primary site.
+
 ## Not done
 
+- In that case a node that has also missed the switchover still serves the window, and a single-site consumer takes the cursor as a target of rollbacks. By reading, both end with `changes_lost` at a promotion.
+- A promotion that leaves one shard unavailable ends every cursor, also that of a prefix in other shards.
+- A gRPC consumer that stays connected without reading keeps one of the 16 feeds of its server.
 - The records are not kept while the feed is disabled, so exports still have `merged` transactions. That cost was not measured.
 - An image sends each value of the feed again, although the data or the history may have it too. The receiver stores both copies.
 - A cursor whose snapshot only the dead nodes of a forced recovery knew fails as expired, not as lost.

@@ -31,7 +31,7 @@ func TestSumHasEarlierWindowsAndNoLaterOne(t *testing.T) {
 }
 
 func TestLargestReadRequestIsValid(t *testing.T) {
-	request := ReadRequest{Window: testWindow, Generation: 1, Prefix: make([]byte, command.MaxKeySize), OmitsRequestIDs: true, ShardSizeLimit: MaxPageSize}
+	request := ReadRequest{Window: testWindow, Generation: 1, Prefix: make([]byte, command.MaxKeySize), OmitsRequestIDs: true, NeedsPrimaryCopy: true, ShardSizeLimit: MaxPageSize}
 	for range MaxShardCount {
 		request.Shards = append(request.Shards, ShardPosition{math.MaxUint32, Position{base.MaxEpoch - 1, math.MaxUint64, math.MaxUint32}})
 	}

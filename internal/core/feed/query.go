@@ -135,6 +135,8 @@ type ReadRequest struct {
 	Prefix []byte
 	// OmitsRequestIDs must be set for a consumer that may read only some prefixes.
 	OmitsRequestIDs bool
+	// NeedsPrimaryCopy excludes the replicas whose entries the primary site may lack. The floor describes only the other site.
+	NeedsPrimaryCopy bool
 	// ShardSizeLimit, unless it is zero, ends each ShardPage with the item that reaches that many bytes.
 	ShardSizeLimit int
 	Shards         []ShardPosition
@@ -144,7 +146,7 @@ type ReadRequest struct {
 func (r *ReadRequest) MakeQuery() command.Query {
 	data := base.AppendSnapshot(base.AppendSnapshot(nil, r.From), r.To)
 	data = codec.AppendUvarint(codec.AppendBool(codec.AppendUvarint(data, r.Generation), r.OmitsRequestIDs), r.ShardSizeLimit)
-	data = codec.AppendUvarint(data, len(r.Shards))
+	data = codec.AppendUvarint(codec.AppendBool(data, r.NeedsPrimaryCopy), len(r.Shards))
 	for _, shard := range r.Shards {
 		data = appendOptionalPosition(codec.AppendUvarint(data, shard.Shard), shard.Position)
 	}
@@ -170,6 +172,7 @@ func DecodeReadRequest(query *command.Query) (ReadRequest, error) {
 	reader := codec.MakeReader(query.After)
 	r := ReadRequest{Window: Window{base.ReadSnapshot(&reader), base.ReadSnapshot(&reader)}, Generation: readGeneration(&reader), Prefix: query.Key}
 	r.OmitsRequestIDs, r.ShardSizeLimit = reader.ReadBool(), int(reader.ReadBounded(math.MaxInt32))
+	r.NeedsPrimaryCopy = reader.ReadBool()
 	for range reader.ReadBounded(MaxShardCount) {
 		r.Shards = append(r.Shards, ShardPosition{base.ShardID(reader.ReadBounded(math.MaxUint32)), readOptionalPosition(&reader)})
 	}

@@ -211,6 +211,7 @@ func (r *Reader) startWindow() error {
 		}
 	}
 	request := feed.ReadRequest{Window: feed.Window{From: r.position, To: end}, Generation: r.generation, Prefix: r.options.Prefix}
+	request.NeedsPrimaryCopy = !r.options.IncludesSingleSite
 	r.window = newWindowReader(r.caller, request, r.options.BufferSize)
 	return nil
 }

@@ -38,6 +38,8 @@ type Host interface {
 	// FindLastIndexBelow returns an index that no entry of shard below epoch follows. It reports whether the node's replica
 	// has applied all those entries, or has queued them for that.
 	FindLastIndexBelow(shard base.ShardID, epoch base.Epoch) (index base.LogIndex, isComplete bool)
+	// MayLackPrimaryCopy reports whether the node's replica of shard can have committed entries that the primary site lacks.
+	MayLackPrimaryCopy(shard base.ShardID) bool
 }
 
 // Dependencies are what a Server shares with its partition.
@@ -146,7 +148,8 @@ func (s *Server) runRead(r *read, worker int) {
 	page, reads := make(feed.Page, len(request.Shards)), make([]kv.FeedRead, len(request.Shards))
 	for index, shard := range request.Shards {
 		lastIndex, isComplete := s.Host.FindLastIndexBelow(shard.Shard, request.To.Epoch)
-		if reads[index] = (kv.FeedRead{ShardPosition: shard, LastIndex: lastIndex}); !isComplete {
+		reads[index] = kv.FeedRead{ShardPosition: shard, LastIndex: lastIndex}
+		if !isComplete || request.NeedsPrimaryCopy && s.Host.MayLackPrimaryCopy(shard.Shard) {
 			page[index].Status = feed.StatusUnavailable
 		}
 	}

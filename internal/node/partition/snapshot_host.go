@@ -65,6 +65,10 @@ func (h feedHost) FindLastIndexBelow(shard base.ShardID, epoch base.Epoch) (inde
 	return h.snapshots.FindLastIndexBelow(shard, epoch)
 }
 
+func (h feedHost) MayLackPrimaryCopy(shard base.ShardID) bool {
+	return h.snapshots.MayLackPrimaryCopy(shard)
+}
+
 // GetFeedCounters returns the traffic of the change feed.
 func (p *Partition) GetFeedCounters() feedserver.Counters { return p.feed.GetCounters() }
 

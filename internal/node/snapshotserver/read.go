@@ -21,6 +21,12 @@ func (s *Server) mayLackPrimaryCopy(r Replica) bool {
 	return !s.isInSync() && s.Host.IsInSecondarySite() && r.GetGroup().CanCommitWithout(s.Site.GetOther())
 }
 
+// MayLackPrimaryCopy is false if the node has no replica of shard.
+func (s *Server) MayLackPrimaryCopy(shard base.ShardID) bool {
+	r := s.Host.FindReplica(shard)
+	return r != nil && s.mayLackPrimaryCopy(r)
+}
+
 func (s *Server) startRead(w responsegate.Waiter, request *command.Request) command.Code {
 	r, query, requireBothSites := s.Host.FindReplica(request.Shard), request.Query, request.RequireBothSites
 	if code := s.checkRead(r, *query.Snapshot); code != command.CodeOK {
