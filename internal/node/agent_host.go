@@ -90,7 +90,9 @@ func (h *agentHost) SetSecondaryEpoch(epoch base.Epoch) {
 	h.partition.GetHistoryRetention().SetSecondaryEpoch(epoch)
 }
 
-func (h *agentHost) ConfirmFloor(epoch base.Epoch) { h.partition.GetResponseGate().ConfirmFloor(epoch) }
+func (h *agentHost) ConfirmFloor(stateID base.StateID, epoch base.Epoch) {
+	h.partition.GetResponseGate().ConfirmFloor(stateID, epoch)
+}
 
 func (h *agentHost) StoreFloor(proposed base.Snapshot, done func()) {
 	h.partition.GetEpochMachine().StoreFloor(proposed, done)

@@ -24,3 +24,6 @@ A leader that misses the switchover takes its own site for the primary one. It g
 - Its copy check counted for a home that had the floor. The check now names the site.
 - A write of one shard remembered the copy in the old primary site, and was acknowledged when the topology and the floor arrived. A response that waits for the floor now fails
   when the primary site changes, as a new snapshot already did.
+
+A deferred scan had the same gap, because the client confirms its page at another leader. The stale floor refuses only new requests, and one that was accepted in sync can wait for an intent until async.
+A leader now defers only once it has received a floor in its current state, and otherwise waits for that itself. Naming the site in the page would have changed a released format.

@@ -66,7 +66,7 @@ func (n *testNode) SetTopology(*topology.Topology, []base.ShardID)   {}
 func (n *testNode) SetSettings(topology.Settings)                    {}
 func (n *testNode) SetLease(base.StateID, env.Instant, base.StateID) {}
 func (n *testNode) StoreFloor(base.Snapshot, func())                 {}
-func (n *testNode) ConfirmFloor(base.Epoch)                          {}
+func (n *testNode) ConfirmFloor(base.StateID, base.Epoch)            {}
 func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
 func (n *testNode) SetCatchUpBudget(int64, int64)                    {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }

@@ -79,11 +79,11 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if directive.SecondaryEpoch != 0 {
 		a.host.SetSecondaryEpoch(base.Epoch(directive.SecondaryEpoch))
 	}
-	return a.receiveFloor(directive)
+	return a.receiveFloor(header.StateID, directive)
 }
 
-func (a *Agent) receiveFloor(directive *controlpb.Directive) error {
-	a.host.ConfirmFloor(base.Epoch(directive.ConfirmedFloorEpoch))
+func (a *Agent) receiveFloor(stateID base.StateID, directive *controlpb.Directive) error {
+	a.host.ConfirmFloor(stateID, base.Epoch(directive.ConfirmedFloorEpoch))
 	if directive.ProposedFloor == "" {
 		return nil
 	}

@@ -194,8 +194,8 @@ type Host interface {
 	SetSecondaryEpoch(epoch base.Epoch)
 	// StoreFloor persists a floor that is above the stored one, and then calls done.
 	StoreFloor(proposed base.Snapshot, done func())
-	// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has persisted, or zero.
-	ConfirmFloor(epoch base.Epoch)
+	// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has persisted, or zero, from a directive of stateID.
+	ConfirmFloor(stateID base.StateID, epoch base.Epoch)
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport

@@ -202,7 +202,7 @@ func (r *replica) finishRead(read *pendingRead) {
 	read.page = command.Page{} // Partition.recentReads keeps read until the next tick.
 	switch {
 	case !read.requireBothSites || p.gate.IsInBothSites(&read.exposed):
-	case read.allowsDeferral && read.exposed.CheckPrimaryCopy():
+	case read.allowsDeferral && p.gate.IsPrimarySiteConfirmed() && read.exposed.CheckPrimaryCopy():
 		response.BothSites, response.Deferral = false, &command.Deferral{Shard: r.shard, Epoch: read.exposed.Epoch}
 	default:
 		p.gate.WaitForFloor(&read.Waiter, response, read.exposed, read.pageSize, false)

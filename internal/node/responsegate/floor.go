@@ -34,6 +34,8 @@ const (
 type floorState struct {
 	// confirmedEpoch is zero while no floor of this generation is known.
 	confirmedEpoch base.Epoch
+	// confirmedInState is the highest state ID of a directive with a floor.
+	confirmedInState base.StateID
 	// recentEpochs are the values of the node's epoch since timing.MaxFloorLag ago, oldest first.
 	recentEpochs []epochSample
 	waiters      []floorWaiter
@@ -87,14 +89,17 @@ func (e *ExposedLog) CheckPrimaryCopy() bool {
 	return e.Leader == nil
 }
 
-// GetConfirmedEpoch returns the highest argument of ConfirmFloor in this generation, or zero.
+// GetConfirmedEpoch returns the highest epoch of ConfirmFloor in this generation, or zero.
 func (g *Gate) GetConfirmedEpoch() base.Epoch { return g.floor.confirmedEpoch }
 
 // IsFloorQueueFull reports whether the caller must refuse the requests that could wait for the floor.
 func (g *Gate) IsFloorQueueFull() bool { return g.floor.waitingSize >= maxFloorWaitSize }
 
-// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has stored.
-func (g *Gate) ConfirmFloor(epoch base.Epoch) {
+// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has stored, or zero, from a directive of stateID.
+func (g *Gate) ConfirmFloor(stateID base.StateID, epoch base.Epoch) {
+	if epoch != 0 {
+		g.floor.confirmedInState = max(g.floor.confirmedInState, stateID)
+	}
 	if f := &g.floor; epoch > f.confirmedEpoch {
 		f.confirmedEpoch = epoch
 		if g.host.IsInSecondarySite() {
@@ -103,6 +108,10 @@ func (g *Gate) ConfirmFloor(epoch base.Epoch) {
 		g.finishFloorWaiters()
 	}
 }
+
+// IsPrimarySiteConfirmed reports whether the node has missed no switchover before its state. A node that has can learn a later
+// state from its peers, but gets no floor. Otherwise its check of a primary copy must not be combined with another node's floor.
+func (g *Gate) IsPrimarySiteConfirmed() bool { return g.floor.confirmedInState >= g.stateID }
 
 // IsBelowFloor reports whether the confirmed floor has every committed entry of epoch.
 func (g *Gate) IsBelowFloor(epoch base.Epoch) bool {

@@ -166,3 +166,34 @@ func TestCopyInPreviousPrimarySiteDoesNotProveBothSites(t *testing.T) {
 		require.True(t, s.retryRequest(write.request).BothSites)
 	})
 }
+
+// The leader accepts the scan in sync. It waits for an intent, and then sees a write that has committed in async. The client
+// would confirm a Deferral at another leader, whose floor describes east too.
+func TestLeaderWithOutdatedTopologyDefersNoScan(t *testing.T) {
+	var votes *rule
+	setUp := func(f *fixture) {
+		votes = f.dropVotes(f.other)
+		f.startTransfer(f.third, f.other, 30)
+		f.waitForDrop(votes)
+		dropVote := f.Network.Filter
+		isolateFromControllers(f)
+		leader, dropControl := f.FindLeader(f.other), f.Network.Filter
+		f.Network.Filter = func(frame *sim.Frame) bool { return dropVote(frame) && (frame.From == leader || dropControl(frame)) }
+	}
+	runStalledSwitchoverAfter(t, setUp, func(s *stalledSwitchover) {
+		leader := s.FindLeader(s.other)
+		require.Equal(t, base.ModeSync, leader.GetNode().GetIdentity().StateID.GetMode())
+		query := command.Query{Kind: command.QueryScan, Key: s.GetKeyPrefix(s.other), Limit: 10}
+		scan := s.startCall(command.Request{Shard: s.other, Query: query, RequireBothSites: true, AllowsDeferral: true})
+		write := s.startWrite(command.Write{Key: append(s.GetKeyPrefix(s.other), "async"...), Value: []byte("only in east")})
+		votes.release()
+		s.requireApplied(write)
+		response := s.waitForResponse(scan)
+		require.Equal(t, simtest.East, leader.GetNode().GetTopology().PrimarySite)
+		require.Equal(t, base.ModeAsync, write.response.StateID.GetMode())
+		require.NotEqual(t, command.CodeOK, response.Code, "the primary site lacks the entry of response=%+v", response)
+		for _, p := range s.failedNodes {
+			simtest.Release(p)
+		}
+	})
+}
