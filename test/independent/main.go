@@ -43,6 +43,9 @@ func newRunCommand() *cobra.Command {
 		Use: "run DIRECTORY [-- FLAGS OF DEV UP]", Short: "Start a local cluster, record it under faults, and check the record", Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.directory, options.clusterFlags, options.faults.Logger = arguments[0], arguments[1:], slog.Default()
+			if len(options.faults.Scenarios) > 0 && !command.Flags().Changed("duration") {
+				options.faults.Duration = 0
+			}
 			if err := recordLocalCluster(command.Context(), options); err != nil {
 				return err
 			}
@@ -56,7 +59,7 @@ func newRunCommand() *cobra.Command {
 	command.Flags().StringVar(&options.faults.LinkCPUs, "link-cpus", "", "CPUs for the link emulator")
 	command.Flags().DurationVar(&options.faults.Duration, "duration", 30*time.Minute, "time after which no further scenario starts")
 	command.Flags().Uint64Var(&options.faults.Seed, "seed", 1, "seed for the order and the targets of the faults")
-	command.Flags().StringSliceVar(&options.faults.Scenarios, "scenarios", nil, fmt.Sprint("run these once instead: ", driver.ListScenarios()))
+	command.Flags().StringSliceVar(&options.faults.Scenarios, "scenarios", nil, fmt.Sprint("run these first, and others only with an explicit --duration: ", driver.ListScenarios()))
 	return command
 }
 

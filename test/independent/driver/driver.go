@@ -35,7 +35,7 @@ type Options struct {
 	ClusterDirectory string
 	// LinkCPUs, if not empty, is a list for taskset. A real link does not slow down when the servers are busy.
 	LinkCPUs string
-	// Scenarios are run once, in order. If there are none, all run in random order until Duration has passed.
+	// Scenarios are run once, in order. The others follow in random order, and then all, until Duration has passed since the first.
 	Scenarios []string
 	Duration  time.Duration
 	Seed      uint64
@@ -120,11 +120,12 @@ func InjectFaults(ctx context.Context, options Options) error {
 			d.checkError(exec.CommandContext(d.ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", options.LinkCPUs, strconv.Itoa(link.PID)).Run())
 		}
 	}
+	end := time.Now().Add(options.Duration)
 	for _, name := range options.Scenarios {
 		d.runScenario(name)
 	}
-	for end := time.Now().Add(options.Duration); len(options.Scenarios) == 0 && d.ctx.Err() == nil && time.Now().Before(end); {
-		names := ListScenarios()
+	names := slices.DeleteFunc(ListScenarios(), func(name string) bool { return slices.Contains(options.Scenarios, name) })
+	for ; d.ctx.Err() == nil && time.Now().Before(end); names = ListScenarios() {
 		for _, index := range d.random.Perm(len(names)) {
 			if time.Now().Before(end) {
 				d.runScenario(names[index])
