@@ -38,6 +38,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The protocol between the shards of a transaction](design/transaction-protocol.md)
 - [Transactions in snapshots, promotions and the audit](design/transaction-snapshots.md)
 - [Checking transactions across tags](design/transaction-checks.md)
+- [The CPU of a transfer](design/transfer-cpu.md)
 - [Damage in a node's files](design/damage-repair.md)
 - [Dropped additions as deltas, and conflicts as a work list](design/deltas-and-conflicts.md)
 - [Detached replicas](design/detached-replicas.md)
