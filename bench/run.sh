@@ -20,7 +20,10 @@ trap '"$twinkv" dev down --dir "$directory/cluster" --delete >/dev/null; rm -rf 
 # shellcheck disable=SC2086
 "$twinkv" dev up --dir "$directory/cluster" --nodes "${NODES:-60}" --shards "${SHARDS:-20000}" --detach ${DEV_FLAGS:-} >/dev/null
 # A node that has started late gets its leaderships only after some seconds.
-until "$twinkv" status --config "$directory/cluster/client.toml" -o json | jq --exit-status '.unsettled_shard_count == 0' >/dev/null; do sleep 0.5; done
+until "$twinkv" status --config "$directory/cluster/client.toml" -o json | jq --exit-status '(.unsettled_shard_count // 0) == 0' >/dev/null; do
+	if ((SECONDS > 300)); then echo "unsettled_shard_count is not 0 after 300 s" >&2 && exit 1; fi
+	sleep 0.5
+done
 if [[ ${CERTIFICATE_PREFIX:-} ]]; then
 	"$twinkv" cert issue generator --role write --prefix "$CERTIFICATE_PREFIX" --config "$directory/cluster/cluster.toml" >/dev/null
 	set -- --identity generator "$@"
