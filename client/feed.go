@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,13 +12,8 @@ import (
 	"github.com/puvela/twinkv/internal/net/feedreader"
 )
 
-const (
-	// FeedHeartbeatInterval is the longest time between two pages of [Client.ReadFeedPages].
-	FeedHeartbeatInterval = 3 * time.Second
-	// A page ends before the change that would exceed feedPageSize. Each write counts with feedWriteOverhead further bytes.
-	feedPageSize      = 256 << 10
-	feedWriteOverhead = 64
-)
+// FeedHeartbeatInterval is the longest time between two pages of [Client.ReadFeedPages].
+const FeedHeartbeatInterval = 3 * time.Second
 
 // FeedOptions select a part of the change feed. It starts after Cursor, after Snapshot, or else with the cursor of a new snapshot.
 type FeedOptions struct {
@@ -82,32 +78,22 @@ func (c *Client) ReadFeedPages(ctx context.Context, options FeedOptions) iter.Se
 			yield(nil, err)
 			return
 		}
-		defer reader.Close()
-		heartbeat := time.NewTimer(FeedHeartbeatInterval)
-		defer heartbeat.Stop()
-		yieldPage := func(page []FeedEvent) bool {
-			defer heartbeat.Reset(FeedHeartbeatInterval)
-			return yield(page, nil)
-		}
-		for err == nil {
-			var events []feedreader.Event
-			for events, err = reader.Poll(); len(events) > 0; {
-				page := convertFeedPage(events, options.IncludeSingleSite)
-				if events = events[len(page):]; !yieldPage(page) {
-					return
-				}
+		// The next changes are read and joined while the caller processes these.
+		queue := newFeedQueue(cmp.Or(options.BufferSize, feedreader.DefaultBufferSize))
+		pollContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer close(queue.pages)
+			defer reader.Close()
+			err = queue.fillQueue(pollContext, reader, wakeups, options.IncludeSingleSite)
+		}()
+		for page, isOpen := queue.takePage(); isOpen; page, isOpen = queue.takePage() {
+			if ctx.Err() != nil {
+				yield(nil, wrapError(ctx.Err()))
+				return
 			}
-			if err != nil {
-				break
-			}
-			select {
-			case <-wakeups:
-			case <-ctx.Done():
-				err = ctx.Err()
-			case <-heartbeat.C:
-				if !yieldPage(nil) {
-					return
-				}
+			if !yield(page, nil) {
+				return
 			}
 		}
 		if !errors.Is(err, feedreader.ErrFinished) {
@@ -133,24 +119,4 @@ func (c *Client) newFeedReader(options FeedOptions, wake func()) (*feedreader.Re
 		Start: start, Until: options.Until.id, Prefix: slices.Clone(options.Prefix), IncludesSingleSite: options.IncludeSingleSite,
 		BufferSize: options.BufferSize, RetryTimeout: options.RetryTimeout, Wake: wake,
 	}), nil
-}
-
-// convertFeedPage converts at least the first of events.
-func convertFeedPage(events []feedreader.Event, hasStateIDs bool) []FeedEvent {
-	count := 0
-	for size := 0; count < len(events); count++ {
-		if change := events[count].Change; change != nil {
-			for index := range change.Writes {
-				size += len(change.Writes[index].Key) + len(change.Writes[index].Value) + feedWriteOverhead
-			}
-		}
-		if size > feedPageSize && count > 0 {
-			break
-		}
-	}
-	page := make([]FeedEvent, count)
-	for index := range page {
-		page[index] = convertFeedEvent(&events[index], hasStateIDs)
-	}
-	return page
 }

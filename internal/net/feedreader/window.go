@@ -153,8 +153,7 @@ func (w *windowReader) sendRequest(node base.NodeID) {
 	for index, shard := range queue.shards[:count] {
 		request.Shards[index] = feed.ShardPosition{Shard: shard, Position: w.shards[shard].reader.Next}
 	}
-	// A held write takes several times its encoded size.
-	request.ShardSizeLimit = min(max(w.bufferSize/4/(w.unfinishedCount-len(w.parked)), minShardSizeLimit), feed.MaxPageSize)
+	request.ShardSizeLimit = w.computeShardSizeLimit()
 	queue.shards, queue.requestCount, w.requestCount = queue.shards[count:], queue.requestCount+1, w.requestCount+1
 	w.caller.submitQuery(node, request.MakeQuery(), func(answer result) error {
 		if w.isDiscarded {
@@ -163,6 +162,16 @@ func (w *windowReader) sendRequest(node base.NodeID) {
 		w.nodes[node].requestCount, w.requestCount = w.nodes[node].requestCount-1, w.requestCount-1
 		return w.handleResult(node, request.Shards, answer)
 	})
+}
+
+// computeShardSizeLimit divides the buffer among the active shards. Each further page of a shard costs a seek, so the limit is
+// loose while the joiner holds little.
+func (w *windowReader) computeShardSizeLimit() int {
+	share := w.bufferSize / (w.unfinishedCount - len(w.parked))
+	if w.joiner.heldSize < w.bufferSize/2 {
+		return min(max(4*share, minShardSizeLimit), feed.MaxPageSize)
+	}
+	return min(max(share/4, minShardSizeLimit), feed.MaxPageSize) // A held write takes several times its encoded size.
 }
 
 func (w *windowReader) handleResult(node base.NodeID, requested []feed.ShardPosition, answer result) (err error) {
