@@ -13,7 +13,7 @@ The peak was 81,000 to 97,000 transfers/s, against a target of 120,000. The lead
 | 51% | Apply, on four replicas of two shards | Writing parts 8%, decoding steps into intents 7%, first reads of keys 6%, the commit of the batch 6% |
 | 15% | Flush | Sorting 5%, building tables 4% |
 | 5% | Huge pages, which a node pays for once | |
-| Below 1% | Storing receipts, without their part of the commit and the flush | |
+| 0.3% | Storing receipts, without their part of the commit and the flush | |
 
 The loop and the client sockets are 29% of a leading node. Of those points, the replies at the coordinator take 4.7, starting a call 3.5, the results at the participant 3.8, Raft messages 2.9, flushing replicas 2.4,
 proposals 2.0 and system calls 2.3. No function but `memmove` and the system calls has one point by itself. So 120,000/s needs a coordinator and a participant that run in the stripes of a
@@ -29,7 +29,9 @@ Each variant ran at the same time on the same 8 cores, with 4 nodes, at a load a
 | A flush drops the intents and decisions that it both sets and deletes before the sort, instead of after it | 215, 215; 214, 191; 252, 244 | No. The profile predicts 3%, and it changes the steps of every simulated flush, so it needs a sweep. It is on the branch `peak-transient-keys` |
 | A new profile for the compiler | 212, 210; 209, 211; 220, 196. A write: 52, 60; 50, 52; 53, 48 | No gain |
 
-## Writes
+## Writes, gets and idle nodes
 
 The profile of [a write](node-cpu.md) is as flat as before, at 40 µs with 4 nodes and 20,000 shards on those cores: apply has 30%, system calls 10%, `memmove` 6%, and prefetching 8%. The disabled change feed has
-0.2%. Gets and idle nodes were not profiled again.
+0.2%. A get took 16 µs, with the preload and the warmup: the lookup has 15%, starting requests 15%, flushing replicas 19%, receiving frames 10%, and the
+polling and the huge pages 11% each. Each of 30 idle nodes with 10,000 shards took 15 ms a second, against the 8.3 that the target allows: Go's scheduler has 23%, sending frames 18% and reading them 11%.
+These are one run each. They show nothing that [the earlier profiles](overload-feedback.md#what-remains) lacked, so nothing was changed.
