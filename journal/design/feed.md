@@ -36,11 +36,26 @@ A forced recovery ends every earlier cursor, even with the verdict `no-data-loss
 The floor describes only the secondary site. During a stalled switchover that site can hold a shard's majority, commit in async and complete the floor alone, and the primary site can then be promoted.
 The feed delivered such a write. A default consumer now skips those replicas, as a snapshot read that requires both sites does, and so waits for one in the primary site.
 
+## Cost
+
+Profiles of 6 nodes with 2,000 shards at 6,000 writes/s, which is the reference load of each node, over 50 s. The machine was heavily loaded, and there was one run of each.
+
+| Build | CPU without the feed | With one consumer | Of which reads | Flushes without and with |
+|---|---|---|---|---|
+| First version | 31.8 s | 36.3 s | 2.3 s | 1.3 s more |
+| One read session for each page, and a reused buffer | 29.1 s | 34.2 s | 1.9 s | 2.1 s and 3.3 s |
+
+The second row omits the collapse of huge pages, which took 5.1 and 2.9 s there. The increase of 14 to 18% misses the target of 10%. About half is recording: a further index record for each write, and a second
+copy of its value in the write buffer, which then fills sooner. Two thirds of a read is the seek in each run of the index. On a small cluster, 120,000 changes shared their values with the log, and
+disabling the feed freed them within 4 minutes.
+
 ## Not done
 
 - In that case a node that has also missed the switchover still serves the window, and a single-site consumer takes the cursor as a target of rollbacks. By reading, both end with `changes_lost` at a promotion.
 - A promotion that leaves one shard unavailable ends every cursor, also that of a prefix in other shards.
 - A gRPC consumer that stays connected without reading keeps one of the 16 feeds of its server.
+- A read seeks in every run, although an old one has no item of a recent window. That cost grows with the retention. The tables could store their highest epoch, as those of the history do.
+- The write buffer could share a value between a key and its item.
 - The records are not kept while the feed is disabled, so exports still have `merged` transactions. That cost was not measured.
 - An image sends each value of the feed again, although the data or the history may have it too. The receiver stores both copies.
 - A cursor whose snapshot only the dead nodes of a forced recovery knew fails as expired, not as lost.

@@ -59,8 +59,10 @@ type Dependencies struct {
 // Server has the unanswered reads of a node. It is not safe for concurrent use.
 type Server struct {
 	Dependencies
-	waiting  []*read
-	isBusy   [workerCount]bool
+	waiting []*read
+	isBusy  [workerCount]bool
+	// Each of scanners belongs to its worker while that is busy.
+	scanners [workerCount]feedlog.Scanner
 	counters Counters
 	// periodLag is the highest lag since periodStart.
 	periodLag   time.Duration
@@ -154,10 +156,11 @@ func (s *Server) runRead(r *read, worker int) {
 		}
 	}
 	var encoded command.Page
+	scanner := &s.scanners[worker]
 	s.isBusy[worker] = true
 	env.SubmitFallible(s.Environment, env.QueueScan+env.Queue(env.ScanQueueCount-1-worker), func() (err error) {
-		scanner := &feedlog.Scanner{ReadRequest: request, RemainingSize: s.PageSize}
-		page, err = fillPage(s.Store, scanner, reads, page)
+		scanner.BeginPage(request, s.PageSize)
+		page, err = s.Store.ReadFeed(scanner, reads, page)
 		encoded = page.MakePage()
 		return err
 	}, func() {
@@ -172,19 +175,6 @@ func (s *Server) runRead(r *read, worker int) {
 		}
 		s.startReads()
 	}, s.Stop)
-}
-
-// fillPage reads the shards of page that have feed.StatusOK, until scanner is full. It runs on a worker.
-func fillPage(store *kv.Store, scanner *feedlog.Scanner, reads []kv.FeedRead, page feed.Page) (_ feed.Page, err error) {
-	for index := range page {
-		if page[index].Status == feed.StatusOK {
-			page[index], err = store.ReadFeed(scanner, reads[index])
-		}
-		if err != nil || scanner.IsFull() {
-			return page[:index+1], err
-		}
-	}
-	return page, nil
 }
 
 func (s *Server) sendPage(r *read, page command.Page) {

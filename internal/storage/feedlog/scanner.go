@@ -13,11 +13,11 @@ import (
 // omittedItemCost is what an item that is read and not returned takes from the size of a page, which so bounds its work.
 const omittedItemCost = 64
 
-// Scanner fills one feed.Page, shard by shard.
+// Scanner fills one feed.Page at a time, shard by shard.
 type Scanner struct {
 	*feed.ReadRequest
-	// RemainingSize starts at the size of the page.
-	RemainingSize int
+	// remainingSize starts at the size of the page.
+	remainingSize int
 
 	// items has those of all shards so far.
 	items []byte
@@ -28,8 +28,13 @@ type Scanner struct {
 	key      []byte
 }
 
+// BeginPage invalidates the earlier results of ReadShard.
+func (s *Scanner) BeginPage(request *feed.ReadRequest, pageSize int) {
+	s.ReadRequest, s.remainingSize, s.items = request, pageSize, s.items[:0]
+}
+
 // IsFull reports whether the page must end.
-func (s *Scanner) IsFull() bool { return s.RemainingSize <= 0 }
+func (s *Scanner) IsFull() bool { return s.remainingSize <= 0 }
 
 // ReadShard returns the items from start on. The replica must have every entry of the snapshot To, and no intent in it.
 func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.Position) (page feed.ShardPage, _ error) {
@@ -38,7 +43,7 @@ func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.
 	}
 	offset, endSize := len(s.items), 0
 	if s.ShardSizeLimit > 0 {
-		endSize = max(s.RemainingSize-s.ShardSizeLimit, 0)
+		endSize = max(s.remainingSize-s.ShardSizeLimit, 0)
 	}
 	s.key, s.withheld = keyspace.appendKey(s.key[:0], start), s.withheld[:0]
 	err := engine.ScanUntilError(reader, s.key, schema.MakePrefixEnd(s.key[:schema.KeyspacePrefixSize]), func(cursor engine.Cursor) (bool, error) {
@@ -51,7 +56,7 @@ func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.
 		case s.item.HasHeader:
 			s.releaseHeader(false)
 		}
-		if s.RemainingSize <= endSize && len(s.withheld) == 0 {
+		if s.remainingSize <= endSize && len(s.withheld) == 0 {
 			page.Next = position
 			return false, nil
 		}
@@ -85,7 +90,7 @@ func (s *Scanner) addItem(cursor engine.Cursor, valueOffset int, isNeeded bool) 
 		item.Write, item.Counter = feed.Write{}, 0
 		s.withheld = item.AppendMetadata(s.withheld)
 	}
-	s.RemainingSize -= omittedItemCost
+	s.remainingSize -= omittedItemCost
 	return nil
 }
 
@@ -108,5 +113,5 @@ func (s *Scanner) appendItem(item *feed.Item) {
 	}
 	size := len(s.items)
 	s.items = item.AppendTo(s.items)
-	s.RemainingSize -= len(s.items) - size
+	s.remainingSize -= len(s.items) - size
 }
