@@ -17,7 +17,7 @@ checked them by reading, and looked for a third action or an earlier decision th
 | A third voter's log with a gap. Two histories that differ only in the gap leave the same disks | Apply the later entries without the gap | Their conditions and additions depend on it, so they could give results that no client saw. It holds |
 | A late `apply` of version 3. One small transaction, and the last part of a large one whose first part has expired, leave the same disks | Accept the snapshot | In the second history it has half of a transaction. It holds |
 
-This argument has had no such check:
+A model-labelled review has since checked one more argument, by reading. It rules out an exact export, but not one of `unproven` conflicts:
 
 | Case and argument | Way out | Result |
 |---|---|---|
