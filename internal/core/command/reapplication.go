@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -61,6 +62,9 @@ type ExportedWrite struct {
 func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
 	if len(c.Conditions) == 0 {
 		return nil
+	}
+	if len(c.Conditions) == 1 && len(c.Writes) > 0 && bytes.Equal(c.Conditions[0].Key, c.Writes[0].Key) {
+		return nil // Most conditional writes end here, without an allocation on any replica.
 	}
 	isWritten := make(map[string]bool, len(c.Writes))
 	for index := range c.Writes {

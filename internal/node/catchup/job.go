@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -273,7 +274,9 @@ func (j *job) readResponse(store *kv.Store, buffers *responseBuffers, yield func
 		}
 		usedSize += size
 	}
-	buffers.payload = appendResults(appendEnvelope(buffers.payload[:0], kindResponse, j.request.id), j.results)
+	// An array that grew with each entry would be copied about 20 times on the way to 1 MiB.
+	buffers.payload = slices.Grow(buffers.payload[:0], usedSize+usedSize/8+responseOverhead+resultOverhead*len(j.results))
+	buffers.payload = appendResults(appendEnvelope(buffers.payload, kindResponse, j.request.id), j.results)
 	return buffers.payload, nil
 }
 

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -27,7 +28,9 @@ const (
 // hedgeQueue has the entries that wait for their prompt voter, in the order of sentAt.
 type hedgeQueue struct {
 	entries []promptEntry
-	delay   time.Duration
+	// The first finishedCount entries no longer wait.
+	finishedCount int
+	delay         time.Duration
 }
 
 type promptEntry struct {
@@ -56,12 +59,13 @@ func (r *replica) queueHedge(index base.LogIndex, voter base.ReplicaID) {
 
 // sendHedges returns when the next hedge is due.
 func (q *hedgeQueue) sendHedges(now env.Instant) env.Instant {
-	for ; len(q.entries) > 0; q.entries[0], q.entries = (promptEntry{}), q.entries[1:] {
-		entry, delay := q.entries[0], min(max(cmp.Or(q.delay, initialHedgeDelay), minHedgeDelay), maxHedgeDelay)
+	for ; q.finishedCount < len(q.entries); q.finishedCount++ {
+		entry, delay := q.entries[q.finishedCount], min(max(cmp.Or(q.delay, initialHedgeDelay), minHedgeDelay), maxHedgeDelay)
 		switch r := entry.replica; {
 		case r.leadership == nil || r.group.GetCommitIndex() >= entry.index:
 			q.delay = delay - delay/hedgeDecayCount
 		case now.Sub(entry.sentAt) < delay:
+			q.dropFinishedEntries()
 			return entry.sentAt.Add(delay)
 		default:
 			q.delay = delay + (hedgeRatio-1)*delay/hedgeDecayCount
@@ -72,5 +76,13 @@ func (q *hedgeQueue) sendHedges(now env.Instant) env.Instant {
 			}
 		}
 	}
+	q.dropFinishedEntries()
 	return env.Never
+}
+
+// dropFinishedEntries keeps the array, and moves no more entries than it drops.
+func (q *hedgeQueue) dropFinishedEntries() {
+	if 2*q.finishedCount >= len(q.entries) {
+		q.entries, q.finishedCount = slices.Delete(q.entries, 0, q.finishedCount), 0
+	}
 }

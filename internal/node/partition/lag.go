@@ -38,6 +38,10 @@ func (r *replica) setLag(lag shardstatus.Lag) {
 	}
 	r.leadership.lag = lag
 	p := r.partition
+	if r.getStripe().output == nil { // It saves the allocation of a closure for each write of an outage.
+		p.statuses.SetLag(r.shard, lag)
+		return
+	}
 	p.runSerially(r.shard, func() { p.statuses.SetLag(r.shard, lag) })
 }
 
