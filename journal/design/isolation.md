@@ -106,10 +106,57 @@ With the reserve, the headroom and the [relay](relay.md), three runs on a quiet 
 
 Next: keep no pointer to the data of an entry that only a follower's archive needs. That would remove two thirds of the extra marking.
 
+## Fourth series: without garbage collections
+
+The third series blamed the collector. This one tested that with `bench/catch-up.py`, a cut of 38 s and a catch-up of at most 23 s. Three clusters ran side by side, one on the disk and two on tmpfs.
+**The host withheld 97 to 627 s of processor time in each run of 83 s, and the p99 of sync ranged from 20 to 2,400 ms.** So the runs rank no small change. Each row is one run. The rows are the six of 18 runs with a sync p99 below 65 ms. The others included all four of the unchanged build, and six of them had failed operations.
+
+| Variant | Load, shards, storage | p99 in sync, ms | Ratio in async; catch-up; its worst 10 s | Cores in async; catch-up | Heal to sync |
+|---|---|---|---|---|---|
+| `GOGC=600`, smaller steps | 30,000, 2,000, disk | 50 | 1.2; 2.3; 4.6 | 0.92; 0.94 | Over 23 s |
+| `GOGC=600`, smaller steps | 45,000, 2,000, tmpfs | 62 | 3.7; 5.5; 6.7 | 0.96; 0.98 | Over 23 s |
+| `GOGC=600`, smaller steps | 30,000, 8,000, tmpfs | 20 | 4.1; 3.6; 4.0 | 0.92; 0.94 | Over 23 s |
+| Slabs, smaller steps | 30,000, 2,000, tmpfs | 41 | 0.8; 1.3; 1.3 | 0.94; 0.95 | 14 s |
+| Slabs, no limit on the source | 30,000, 2,000, disk | 21 | 1.7; 2.5; 2.6 | 0.93; 0.93 | 15 s |
+| Slabs, no limit on the source | 30,000, 2,000, tmpfs | 20 | 1.8; 3.1; 3.2 | 0.94; 0.94 | 16 s |
+
+- **Removing the collections does not keep the promise.** With `GOGC=600` the three primary nodes together collected at most three times in a catch-up, and never in the one with 8,000 shards. That variant pays 9,000 page faults a second instead, so it is no exact bound.
+- **Slabs** copied requests and frames into shared arrays of 256 KiB, so that marking would look up a few hundred objects instead of one for each request. Marking took 72 to 87 ms in async, against 95 ms in the one comparable run without them. One retained entry would pin a whole array, so they were not kept.
+- **Smaller steps** lowered the source's share by at most 15% in a tick instead of 50%. The share still fell to between 0.02 and 0.12 in two runs with `GOGC=600`, so the writes were late for longer than any step explains. Not kept.
+
+**The limit is the processor in async, before the catch-up starts.** A primary node then uses 0.92 to 0.96 of its core, and in the run at 45,000 operations/s async alone had 3.7 times the p99. No pacer of the catch-up can return that time.
+These profiles are of 10 s of one primary node at 14,000 operations/s, on tmpfs and a busy Xeon machine. The last two columns had the slabs.
+
+| Seconds of CPU time | Sync | Async | Catch-up | Catch-up with 8,000 shards |
+|---|---|---|---|---|
+| All | 3.23 | 4.21 | 4.62 | 5.33 |
+| System calls | 0.97 | 1.44 | 1.42 | 1.51 |
+| Applies | 0.78 | 0.85 | 0.78 | 0.97 |
+| Flushes and merges | 0.29 | 0.25 | 0.32 | 0.32 |
+| `MADV_COLLAPSE` of a heap that has grown | 0.19 | 0.47 | 0.09 | 0.04 |
+| Reading, compressing and sending the backlog | | | 0.50 | 0.55 |
+| Visits of leaders | | | 0.16 | 0.24 |
+| Background marking | | | 0.03 | 0.08 |
+
+The source's row is about 3 ns for each byte, without the cost of retaining it. Compression is 0.18 and 0.08 s of it.
+
+**Allocation.** Received requests and frames are 35 to 60% of the bytes, and the rest is spread widely. Four other sources were removed together: a map for each conditional write, a closure for each write's lag, the array of the hedge queue,
+and the growth of a response. At 10,000 operations/s, one run each, a primary node went from 26,100 to 16,900 objects a second in async and from 56,000 to 43,000 in catch-up. Its bytes went from 15.1 to 14.1 and from 23.1 to 20.0 MB/s. No gain in latency was measured.
+
+Next steps, of which none was tried:
+
+1. Spread a flush over more of its interval. Its debt is twice the fill of the next segment, and reached 0.6 to 0.7 in a typical second. That requires six to nine times the rate of the log, on a core with 7% to spare.
+2. Pace `MADV_COLLAPSE` like other background work. It takes a fifth of a core while it runs, and the heap grows at the start of an outage.
+3. Let a third voter be the prompt voter only when the other one is slow, or lengthen the rounds of async only as far as those of sync. Async has up to three times the log syncs of sync.
+
+## One pacer
+
+The puller had a token bucket of its own. It now uses `maintenance.Pacer`, like backups, costly reads, snapshot scans, sources and control messages. What remains of it is `byteWindow`, which paces nothing: it bounds the bytes
+of every second, including the responses in flight, which a token bucket cannot. A node that runs late charges its requests up to 100 ms earlier. The change is not meant to alter any rate, and the tests of the budget are unchanged.
+
 ## Not built
 
 - **Reuse of received frames and requests.** Nearly all their bytes are entries, which the Raft log, the apply queue, the write buffer and catch-up jobs refer to for an unbounded time. One missed reference would
   replicate wrong data with a valid checksum. `GOGC=400` bounds the gain, and it was within the noise. Socket backlogs and the buffers of new files have a known last use, and are reused: they were a sixth of a source's allocation.
 - **A cheaper protocol for third voters.** With the other changes, async without them was no faster. Their arrival still shows: in the 15 s after the cut, p99 was 12 to 21 ms in ten runs and over 70 ms in the first two, against 13 ms without them.
   Each 400 ms of arrivals costs a flush. A log record for the log-only image would avoid it.
-- **One pacer for the link too.** Backups, costly reads, snapshot scans, sources and control messages use `maintenance.Pacer`. The puller's limiter stays: it bounds the bytes of every second, including the responses in flight, which a token bucket cannot.

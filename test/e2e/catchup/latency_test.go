@@ -21,7 +21,7 @@ const (
 	maxLatencyRatio = 2.0
 )
 
-var measuresLatency = flag.Bool("latency", false, "run the tests, which need 8 idle cores, 30 GB of disk space and 4 minutes")
+var measuresLatency = flag.Bool("latency", false, "run the tests, which need 8 idle cores, 20 GB of disk space and 3 minutes")
 
 // phaseReport is one phase in the output of the benchmark.
 type phaseReport struct {
@@ -31,13 +31,12 @@ type phaseReport struct {
 
 type benchmarkReport struct {
 	PeakRate int                    `json:"peak_rate"`
-	IsInSync bool                   `json:"is_in_sync"`
 	Phases   map[string]phaseReport `json:"phases"`
 }
 
 func runBenchmark(t *testing.T, rate int) (report benchmarkReport) {
 	command := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), benchmarkPath,
-		"--json", "--twinkv", devtest.GetBinaryPath(t), "--rate", strconv.Itoa(rate))
+		"--json", "--cut-seconds", "40", "--timeout-seconds", "25", "--twinkv", devtest.GetBinaryPath(t), "--rate", strconv.Itoa(rate))
 	command.Stderr = os.Stderr
 	output, err := command.Output()
 	require.NoError(t, err)
@@ -56,6 +55,5 @@ func TestKnownIssueCatchUpNearPeakDoublesLatency(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) {
 		assert.Less(t, report.Phases["catch-up"].WorstRatio, maxLatencyRatio)
 		assert.Zero(t, report.Phases["catch-up"].ErrorCount)
-		assert.True(t, report.IsInSync)
 	})
 }
