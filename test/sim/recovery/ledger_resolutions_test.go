@@ -14,6 +14,7 @@ func (s *scenario) resolveTransfers() {
 	var output struct {
 		Conflicts []struct {
 			ID        string
+			Kind      reconcile.Kind
 			RequestID string `json:"request_id"`
 		}
 	}
@@ -22,18 +23,21 @@ func (s *scenario) resolveTransfers() {
 		for _, ledger := range s.Bank.ListCheckedLedgers() {
 			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { return t.RequestID == listed.RequestID })
 			if index >= 0 && strings.Contains(listed.ID, ".") && s.DrawChance(0.7) {
-				s.resolveTransfer(listed.ID, lostTransfer{ledger.Transactions[index], ledger})
+				s.resolveTransfer(listed.ID, listed.Kind, lostTransfer{ledger.Transactions[index], ledger})
 			}
 		}
 	}
 }
 
-func (s *scenario) resolveTransfer(id string, t lostTransfer) {
+func (s *scenario) resolveTransfer(id string, kind reconcile.Kind, t lostTransfer) {
 	isRejection := func(call *bank.Call) bool {
 		return call.Transaction == t.Transaction && call.IsAnswered() && !call.IsAcknowledged()
 	}
 	action, call := "--discard", &bank.Call{}
-	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) {
+	// A salvage can drop the record of a retry. The operator then looks the transaction up, as the manual says for that kind.
+	isFound := kind == reconcile.KindUncertain && s.promotion != nil && len(s.promotion.salvagedShards) > 0 &&
+		t.ledger.FindApplied(s.Bank.ReadLedger(t.ledger)).Contains(t.Transaction)
+	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) && !isFound {
 		action, call = "--apply", t.ledger.StartCall(t.Transaction, "", s.GetTime())
 	}
 	result := s.runWithSignals("dr", "conflicts", "resolve", id, action, "--reason", "simulation")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/test/sim"
@@ -18,7 +19,7 @@ import (
 // salvageRecord damages the records of kind that contain text in all replicas of shard, and confirms their loss.
 func (d *disaster) salvageRecord(shard base.ShardID, kind schema.Kind, text []byte) {
 	d.RunFor(time.Second)
-	for _, p := range d.GetLayout(shard) {
+	for _, p := range d.SelectProcesses(func(p *sim.Process) bool { return p.GetGroup(shard) != nil }) {
 		for _, key := range p.ListStateKeys([]byte{byte(kind)}) {
 			if bytes.Contains(key, text) {
 				p.RecordDamagedKeys(key, key)
@@ -32,7 +33,9 @@ func (d *disaster) salvageRecord(shard base.ShardID, kind schema.Kind, text []by
 	require.Len(d.t, losses, 1)
 	d.FindLeader(shard).SalvageShard(losses[0])()
 	d.RunFor(sim.RepairRoundDuration)
-	d.WaitUntilSettled()
+	if d.GetLayout(shard)[topology.SlotSecondaryVoter] != nil {
+		d.WaitUntilSettled()
+	}
 }
 
 // requireReplayStatus is requireRetryStatus for a cluster without a recovery.
