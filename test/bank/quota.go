@@ -82,6 +82,11 @@ func (l *Ledger) CheckQuota(scan *Call) error {
 			puts, mayHaveExpired = puts|t.getBit(), mayHaveExpired || l.FindFirstCall(t).Start+t.Quota.TTL <= scan.End
 		}
 	}
+	for _, call := range l.Calls { // A write that `apply` has put back follows the expiry of a put that a restore has removed since.
+		if t := call.Transaction; call.IsAcknowledged() && t.Quota != nil && t.Quota.Account == scan.Key && t.Quota.TTL != 0 && l.hasReapplication(writers) {
+			mayHaveExpired = mayHaveExpired || l.FindFirstCall(t).Start+t.Quota.TTL <= scan.End
+		}
+	}
 	var violation string
 	switch putCount := bits.OnesCount64(uint64(reflected & puts)); {
 	case reflected&^makeSet(writers) != 0:
@@ -96,6 +101,11 @@ func (l *Ledger) CheckQuota(scan *Call) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s: %s", ErrQuota, violation, scan)
+}
+
+// hasReapplication reports whether `apply` may have executed one of transactions.
+func (l *Ledger) hasReapplication(transactions []*Transaction) bool {
+	return slices.ContainsFunc(l.Calls, func(call *Call) bool { return call.IsReapplication && slices.Contains(transactions, call.Transaction) })
 }
 
 func (s *Segment) listScans() []*Call {

@@ -20,6 +20,7 @@ var scripts = map[string]func(*scenario){
 	"apply-after-revert":                 func(s *scenario) { s.applyAfterRewind(false) },
 	"restore-after-transfer":             func(s *scenario) { s.rewindAfterTransfer(true) },
 	"revert-after-transfer":              func(s *scenario) { s.rewindAfterTransfer(false) },
+	"retry-after-reverted-restore":       (*scenario).retryAfterRevertedRestore,
 	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
 	"dry-run-after-prefix-restore":       (*scenario).previewAfterPrefixRestore,
 	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
@@ -60,7 +61,7 @@ func setScriptOptions(name string, options *sim.Options) {
 		}
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
-	case strings.HasSuffix(name, "-after-transfer"):
+	case containsAny(name, "-after-transfer", "-after-reverted-restore"):
 		options.NodeCount, options.ShardCount = 4, 12
 	case name == "salvage-of-shared-range":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 6, time.Hour
