@@ -86,6 +86,17 @@ The next 3,000 recoveries, from 97000000 and with those corrections, had 8 failu
 | 7162, 7170 | `dr fence` refuses | The model, by their logs: the test had stopped a node that the fence needed. They were not replayed with the corrections |
 | 7149 | `dr import` leaves out a shard | Not examined. It has the symptom of 95000447, and preceded that correction |
 
+Of 3,000 random fault runs from 97000000, one failed: an injected read error stopped a node within an entry with steps. The test permits such a stop, but did not recognize its error.
+
+The next 3,000 recoveries, from 98000000, had ttls, tokens and resolutions in their ledgers. Four failed, and the three model errors pass with their corrections.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 98001532 | The retry of a transfer gets `partly_reverted` | An open bug, which the README lists. A revert had undone a restore, and the request had been executed on both sides of that |
+| 98001004 | A returned addition to a counter with a ttl writes nothing | The checker. The counter had expired, but a restore had removed the receipt of its put |
+| 98002244 | `request_repeated` after a second promotion | The model predicted it only without a second promotion. The promoted site still remembered an earlier rejection |
+| 98001237 | A forced shard has no majority behind a cut link, with `--no-wait` | The model. Between two runs of the command, a removed log-only replica had copied the data, so its node could host no second voter |
+
 ## Not covered
 
 - The simulated clients bypass the router. The independent check uses every interface.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -78,6 +79,10 @@ func (s *scenario) repeatAfterFaults(faults []func(), arguments []string) comman
 
 // prepareRepetition does what the manual asks for after an interruption, and returns the next command line.
 func (s *scenario) prepareRepetition(name string, arguments []string) []string {
+	if name == "dr recover" { // The log-only replica of a removed member can have copied the data meanwhile.
+		current := s.listPrimaryShards()
+		s.primaryShards = slices.DeleteFunc(s.primaryShards, func(shard base.ShardID) bool { return !slices.Contains(current, shard) })
+	}
 	switch {
 	case name == "backup":
 		if err := os.RemoveAll(arguments[1]); err != nil {

@@ -83,7 +83,8 @@ func (s *scenario) runMajorityLoss() {
 	if l.hasReadableDisks && s.DrawChance(0.4) {
 		s.damageDeadDisks(l)
 	}
-	unblockImages, primaryShards := func() {}, s.listPrimaryShards()
+	unblockImages := func() {}
+	s.primaryShards = s.listPrimaryShards()
 	commands := l.listCommands()
 	l.recoveredAt = s.GetTime()
 	if s.DrawChance(0.3) { // A detached replica must outlast the wait for its successor.
@@ -104,7 +105,7 @@ func (s *scenario) runMajorityLoss() {
 		}
 	}
 	if s.DrawChance(0.7) {
-		s.checkPrimaryMajority(l, primaryShards)
+		s.checkPrimaryMajority(l, s.primaryShards)
 	}
 	s.Schedule(s.DrawDuration(0, 5*time.Second), unblockImages)
 	s.recordConfirmedLoss()
@@ -195,7 +196,8 @@ func (s *scenario) listPrimaryShards() (shards []base.ShardID) {
 			group := other.GetGroup(shard)
 			return other != p && (group == nil || group.IsLogOnly() || p.GetGroup(shard).GetConfig().FindMember(group.GetID()) != nil)
 		}
-		if p.Spec.Site == s.getPrimarySite() && slices.ContainsFunc(s.listRunningNodes(p.Spec.Site), canVote) && !slices.ContainsFunc(s.GetNodes(), isLonger) {
+		isMember := p.GetGroup(shard).GetConfig().FindMember(p.GetGroup(shard).GetID()) != nil
+		if isMember && p.Spec.Site == s.getPrimarySite() && slices.ContainsFunc(s.listRunningNodes(p.Spec.Site), canVote) && !slices.ContainsFunc(s.GetNodes(), isLonger) {
 			shards = append(shards, shard)
 		}
 	})

@@ -53,6 +53,8 @@ type scenario struct {
 	promotion     *promotion
 	areWritesHeld bool
 	isClusterLost bool
+	// primaryShards is the result of listPrimaryShards that has held before each run of the last forced recovery.
+	primaryShards []base.ShardID
 	// nextSteps precede the next random step.
 	nextSteps []func()
 	storeModel
