@@ -109,7 +109,7 @@ func (h catchUpHost) BeginInstall(shard base.ShardID, lastEntry raft.EntryID, ac
 	if r.detached != nil {
 		r.beginReplacement()
 	}
-	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
+	r.suspendForInstall(acceptsAppends)
 	return true
 }
 

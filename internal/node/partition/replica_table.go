@@ -172,7 +172,7 @@ func (p *Partition) deleteReplica(r *replica) {
 func (r *replica) beginReplacement() {
 	r.partition.flushDirtyReplica(r.shard)
 	r.group.Compact(r.group.GetAppliedMeta().Index) // A checkpoint would move these entries to the archive of the image.
-	r.isInstalling, r.appendsDuringInstall = true, false
+	r.suspendForInstall(false)
 }
 
 // installReplica logs a new replica whose applied state is durable already, together with the entries that initialize appends

@@ -51,6 +51,21 @@ func (r *replica) dropAppliedSteps() transaction.Summary {
 	return summary
 }
 
+func (r *replica) observeSummary(summary transaction.Summary) {
+	if summary.IsUsed {
+		r.partition.rounds.hasTransactions.Store(true)
+	}
+}
+
+// suspendForInstall precedes the replacement of the applied state by an image.
+func (r *replica) suspendForInstall(acceptsAppends bool) {
+	if !r.isInstalling {
+		summary, _ := r.partition.store.GetTransactionSummary(r.shard)
+		r.observeSummary(summary)
+	}
+	r.isInstalling, r.appendsDuringInstall = true, acceptsAppends
+}
+
 // HasTransactions implements epoch.Host.
 func (h epochHost) HasTransactions() bool { return h.rounds.hasTransactions.Load() }
 
@@ -63,6 +78,9 @@ func (h epochHost) FindUnfinishedEpoch(target *epoch.Replica) base.Epoch {
 	if r.isInstalling && h.HasTransactions() { // Its log already continues an image whose intents are unknown.
 		return 0
 	}
+	if r.isInstalling { // The store may have the image already, which is not the replica's state before FinishInstall.
+		return unfinished
+	}
 	r.observeSteps(r.group.GetLastID().Index, nil) // An image may have replaced the log.
 	summary := r.dropAppliedSteps()
 	for _, run := range r.unappliedSteps {
@@ -71,8 +89,6 @@ func (h epochHost) FindUnfinishedEpoch(target *epoch.Replica) base.Epoch {
 	if summary.IntentCount > 0 {
 		unfinished = min(unfinished, summary.OldestIntentEpoch)
 	}
-	if summary.IsUsed {
-		h.rounds.hasTransactions.Store(true)
-	}
+	r.observeSummary(summary)
 	return unfinished
 }
