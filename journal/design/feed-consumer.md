@@ -40,3 +40,27 @@ next IDs of its writer.
 
 The feed can pause for hours, and an HTTP consumer must tell that from a hung node. A repeated cursor is wrong within a streamed window, and an empty line or a new kind of line
 breaks simple parsers. The heartbeat is a space before the next line, which JSON ignores.
+
+## Lag
+
+The first version had a lag p99 above 2 s even on an idle cluster. In sync, the floor travelled only with the periodic reports and their answers, and a secondary node examined its replicas
+half a second after a snapshot. While the feed is enabled, a node now does that once the closures are due and reports at once, and the controller pushes each change of the floor.
+On 6 nodes at 500 writes/s, side by side on a loaded machine, the p50 fell from 1.48 to 0.99 s, and the p99 from 2.12 to 1.50 s. That was one run of each.
+
+## Measurements
+
+[Performance](../../docs/using/performance.md#change-feed) has the figures of commit 96c6d9ae. The host withheld 22, 67 and 3 s of CPU time in the runs with the feed, and 105, 23 and 21 s in those without.
+That explains the first run without the feed, but not the write p99 of 119 ms in the first one with it. The consumer shared the 32 cores with the servers.
+
+Two changes preceded that run, and neither was measured by itself. The page of a shard was limited to its share of the buffer, which is one write at 20,000 shards; the limit is now 16 times that until parts accumulate.
+The Go client also reads on a goroutine of its own.
+
+The two tests of `test/e2e/feed` that follow copies through faults passed once with `-shards 20000 -rate 2000`, on 6 and on 4 nodes, before those changes.
+
+## Not done
+
+- The write p99 with a consumer. The cause is unknown. Each window is read in one burst at all secondary nodes, so pacing a consumer that is current is the first thing to try.
+- The CLI reads a backlog at 4 times the reference rate, and the target is 5. It has not been profiled. The Java client has not been timed.
+- A backlog has not been timed beside writes, or from a cold disk.
+- A window needs one sum for each changed counter in memory, however large it is.
+- No server knows of a dead consumer, so no metric shows its lag.
