@@ -20,5 +20,6 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | The manual | The figures under "Measured on an earlier release" in performance.md have not been repeated on cluster version 5 |
 | Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ErrPartsMerged` exempts a shard from the checks of an export in the random promotions, and its transfers in the random recoveries. On real processes, only an `apply` checks the export of removed writes. A fifth of the random promotions are plain, instead of two fifths |
 | A lost shard blocks other shards | A new home leader cannot tell whether its predecessor has answered, so the early answer makes this inherent. Aborting an attempt once a shard has had no leader for about 2 s would only shorten the exposure from 10 s. A shorter limit would abort attempts at every failover |
+| A salvage forgets a successful retry | The fix is [designed](../bugs/salvage-forgets-successful-retry.md), and its first step was tried. The model's exemption is broader than the bug |
 | A second reapplied `revert` | One that does not cover the first could be exact: `epochTimeline` must refuse a range with an earlier rewind, a rewind with `FirstVersion` must cover no other rewind, and those of one epoch must be ordered by `EndVersion`. Nested reverts, and the other triggers of that known issue, would remain |
 | Read order across an `apply` | The I16 check of a rewind with a disaster also spans the `apply` that puts a dropped `revert` back shard by shard. One random recovery of about 180 failed there, on an unpublished commit. The manual states that behavior, and the model lacks it |
