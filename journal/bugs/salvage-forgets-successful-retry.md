@@ -25,6 +25,5 @@ A missing header cannot be the condition, because a promotion below cluster vers
 
 ## The exemption in the model
 
-A model-labelled review found it broader than the bug. `resolveTransfer` discards a conflict if its kind is `uncertain`, any shard was salvaged since the last promotion, and the ledger has the transfer.
-It does not require the reason `possibly_rejected`, a salvage of the home shard, or a retry. So in those runs it would hide a transfer that `apply` both executed and listed as `uncertain`.
-It should require all three until the second step removes it.
+`resolveTransfer` discards a conflict if its reason is `possibly_rejected`, its shard was salvaged since the last promotion, and the ledger has the transfer. The second step removes that.
+The first version accepted any `uncertain` conflict after a salvage of any shard, which a model-labelled review found broader than the bug. It still does not require a retry.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/bank"
 )
@@ -14,7 +15,8 @@ func (s *scenario) resolveTransfers() {
 	var output struct {
 		Conflicts []struct {
 			ID        string
-			Kind      reconcile.Kind
+			Reason    reconcile.Reason
+			Shard     base.ShardID
 			RequestID string `json:"request_id"`
 		}
 	}
@@ -23,20 +25,20 @@ func (s *scenario) resolveTransfers() {
 		for _, ledger := range s.Bank.ListCheckedLedgers() {
 			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { return t.RequestID == listed.RequestID })
 			if index >= 0 && strings.Contains(listed.ID, ".") && s.DrawChance(0.7) {
-				s.resolveTransfer(listed.ID, listed.Kind, lostTransfer{ledger.Transactions[index], ledger})
+				mayLackRetry := listed.Reason == reconcile.ReasonPossiblyRejected && s.promotion != nil && s.promotion.salvagedShards[listed.Shard]
+				s.resolveTransfer(listed.ID, mayLackRetry, lostTransfer{ledger.Transactions[index], ledger})
 			}
 		}
 	}
 }
 
-func (s *scenario) resolveTransfer(id string, kind reconcile.Kind, t lostTransfer) {
+func (s *scenario) resolveTransfer(id string, mayLackRetry bool, t lostTransfer) {
 	isRejection := func(call *bank.Call) bool {
 		return call.Transaction == t.Transaction && call.IsAnswered() && !call.IsAcknowledged()
 	}
 	action, call := "--discard", &bank.Call{}
-	// A salvage can drop the record of a retry. The operator then looks the transaction up, as the manual says for that kind.
-	isFound := kind == reconcile.KindUncertain && s.promotion != nil && len(s.promotion.salvagedShards) > 0 &&
-		t.ledger.FindApplied(s.Bank.ReadLedger(t.ledger)).Contains(t.Transaction)
+	// A salvage can drop the record of a retry. The operator then looks the transaction up, as the manual says for that reason.
+	isFound := mayLackRetry && t.ledger.FindApplied(s.Bank.ReadLedger(t.ledger)).Contains(t.Transaction)
 	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) && !isFound {
 		action, call = "--apply", t.ledger.StartCall(t.Transaction, "", s.GetTime())
 	}
