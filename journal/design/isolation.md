@@ -149,6 +149,27 @@ Next steps, of which none was tried:
 2. Pace `MADV_COLLAPSE` like other background work. It takes a fifth of a core while it runs, and the heap grows at the start of an outage.
 3. Let a third voter be the prompt voter only when the other one is slow, or lengthen the rounds of async only as far as those of sync. Async has up to three times the log syncs of sync.
 
+### The result
+
+`taskset -c 0-15 bench/catch-up.py --sync-seconds 12 --cut-seconds 40`, three alternating runs of builds without profile-guided optimization. One cluster ran alone on the disk, and the host withheld less than 1 s in each run.
+A run of f9047694 ended 11 s after the heal, and one of 80466721 in sync or after 31 s. No operation failed.
+
+| | f9047694 | 80466721 |
+|---|---|---|
+| p99 in sync, ms | 24.3; 17.0; 26.3 | 18.8; 14.2; 17.9 |
+| Ratio in async | 2.73; 1.76; 2.74 | 0.55; 1.41; 1.12 |
+| Ratio in catch-up | 12.9; 3.56; 7.88 | 1.31; 3.23; 2.41 |
+| In its worst 10 s | 13.9; 3.86; 8.45 | 1.36; 4.86; 4.60 |
+| Heal to sync | Over 11 s | 11.3 s; over 31 s; 30.0 s |
+| Cores of a primary node in async | 0.88; 0.85; 0.91 | 0.87; 0.92; 0.92 |
+| Cores of a secondary node in catch-up | 0.38; 0.32; 0.35 | 0.90; 0.47; 0.61 |
+
+**The factor of 2 is missed in two of three runs, at half of the peak.** The third series had 1.42 to 1.78 with a longer cut. That build did not run beside this one, so a regression since then is not ruled out.
+The outcome has two modes. With 0.87 cores in async the catch-up ran at the secondary nodes' limit and was short. With 0.92 the secondary nodes were half idle, which suggests that the sources had slowed down, and the p99 stayed high for three times as long.
+So a slower source does not buy the ratio once async fills the core. A baseline from the async period, the first of the second series' next steps, would at least keep the catch-up short.
+
+80% of the peak, 8,000 shards and the stalls were not measured again on an idle machine. `TestKnownIssueCatchUpNearPeakDoublesLatency` ran once on tmpfs and a busy one, at 34,232 operations/s: 4.8 times in async, 2.0 in catch-up and 2.6 in its worst 10 s.
+
 ## One pacer
 
 The puller had a token bucket of its own. It now uses `maintenance.Pacer`, like backups, costly reads, snapshot scans, sources and control messages. What remains of it is `byteWindow`, which paces nothing: it bounds the bytes
