@@ -26,7 +26,7 @@ Each variant ran at the same time on the same 8 cores, with 4 nodes, at a load a
 | Change, alone | µs for each transfer, without and with | Kept |
 |---|---|---|
 | The eight messages of a transfer no longer escape to the heap, on the loop | 216, 215; 226, 214; 267, 252 | Yes |
-| A flush drops the intents and decisions that it both sets and deletes before the sort, instead of after it | 215, 215; 214, 191; 252, 244 | No. The profile predicts 3%, and it changes the steps of every simulated flush, so it needs a sweep. It is on the branch `peak-transient-keys` |
+| A flush drops the intents and decisions that it both sets and deletes before the sort, instead of after it | 215, 215; 214, 191; 252, 244 | No. The profile predicts 3%, and it changes the steps of every simulated flush, so it needs a sweep. It is commit 1cfd6d19 |
 | A new profile for the compiler | 212, 210; 209, 211; 220, 196. A write: 52, 60; 50, 52; 53, 48 | No gain |
 
 ## On a quiet machine
