@@ -95,8 +95,9 @@ type Coordinator struct {
 	outages          outageTable
 	backlog          backlogDetector
 	blockedCallCount int
-	// decoded is scratch space.
-	decoded command.Command
+	// decoded and submitted are scratch space.
+	decoded   command.Command
+	submitted txmessage.Message
 }
 
 // New returns a Coordinator without attempts.

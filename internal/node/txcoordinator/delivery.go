@@ -98,7 +98,8 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 	a.buildStep(index, &message)
 	if index == 0 {
 		p.state, p.node, p.retryAt = partSent, 0, env.Never
-		a.home.SubmitStep(&message)
+		c.submitted = message
+		a.home.SubmitStep(&c.submitted)
 		return
 	}
 	p.node, p.isInvolved = c.exchange.FindLeader(p.shard), true

@@ -31,6 +31,8 @@ type Exchange struct {
 	held    []heldMessage
 	// local are the messages for the node itself. spare is the array of the previous ones.
 	local, spare []Message
+	// outbound is the argument of each send through network, so that the messages of callers need no heap allocation.
+	outbound Message
 }
 
 type heldMessage struct {
@@ -60,9 +62,11 @@ func (e *Exchange) transmitMessage(to base.NodeID, message *Message) {
 	case to == e.self:
 		e.local = append(e.local, *message)
 	case nextHop == to:
-		e.network.SendMessage(to, message)
+		e.outbound = *message
+		e.network.SendMessage(to, &e.outbound)
 	case nextHop != 0:
-		e.network.RelayMessage(nextHop, e.self, to, message)
+		e.outbound = *message
+		e.network.RelayMessage(nextHop, e.self, to, &e.outbound)
 	}
 }
 
