@@ -132,9 +132,9 @@ func (s *itemSorter) sortByPrefix() {
 	}
 }
 
-// listFinalChanges returns, in key order, the changes of kind that no later change replaces. It omits the range deletions. list
-// must no longer grow. The result is valid until the next call.
-func (s *itemSorter) listFinalChanges(list *ChangeList, kind *Kind) []sortItem {
+// listFinalChanges returns, in key order, the changes of kind that no later change replaces. It omits the range deletions, and each
+// key that list both sets and deletes, unless older may have it. list must no longer grow. The result is valid until the next call.
+func (s *itemSorter) listFinalChanges(list *ChangeList, kind *Kind, older runList) []sortItem {
 	s.items = s.items[:0]
 	if list.kindSlots&(1<<getKindSlot(kind.getRange().Start)) == 0 {
 		return nil
@@ -143,7 +143,11 @@ func (s *itemSorter) listFinalChanges(list *ChangeList, kind *Kind) []sortItem {
 		if index%passChunkLength == passChunkLength-1 {
 			s.addCost(passChunkLength)
 		}
-		if c := &list.changes[index]; byte(c.prefix>>56) == kind.Prefix && !c.isReplaced && !c.isRangeDeletion {
+		c := &list.changes[index]
+		if byte(c.prefix>>56) != kind.Prefix || c.isReplaced || c.isRangeDeletion {
+			continue
+		}
+		if key := list.getKey(c); c.previous == 0 || list.getRecord(c).Exists() || older.mayContain(key, hashStoredKey(key)) {
 			s.items = append(s.items, list.makeItem(index))
 		}
 	}

@@ -166,7 +166,7 @@ func (f *flush) finishValueFiles(writeErr error) error {
 func (f *flush) writeRun(current *version, kindIndex int) (*run, error) {
 	kind, scratch := &f.database.options.Kinds[kindIndex], &f.database.flushScratches[kindIndex]
 	scratch.sorter.job = f.job
-	items := scratch.sorter.listFinalChanges(&f.sealed.ChangeList, kind)
+	items := scratch.sorter.listFinalChanges(&f.sealed.ChangeList, kind, current.trees[kindIndex].runs)
 	if f.err != nil {
 		return nil, f.err
 	}
