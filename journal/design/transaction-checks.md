@@ -97,6 +97,27 @@ The next 3,000 recoveries, from 98000000, had ttls, tokens and resolutions in th
 | 98002244 | `request_repeated` after a second promotion | The model predicted it only without a second promotion. The promoted site still remembered an earlier rejection |
 | 98001237 | A forced shard has no majority behind a cut link, with `--no-wait` | The model. Between two runs of the command, a removed log-only replica had copied the data, so its node could host no second voter |
 
+The last sweep ran on commit 983d66e7, from seed 99000000. Nothing was corrected after it.
+
+| Test | Passed |
+|---|---|
+| `TestRandomFaults` | 3,000 of 3,000 |
+| `TestRandomRecoveries` | 2,998 of 3,000 |
+| `TestRandomPromotions`, `TestRandomOutagePromotions`, `TestRandomExports`, `TestRandomSalvages` | 1,002 of 1,002 each |
+| `TestRandomPaymentsReturnOnce` | 835 of 835. The run of the first 167 reached its time limit |
+| `TestRandomFaultsKeepFeedExact` | 1,000 of 1,000 |
+| `TestRandomPromotionsKeepFeedExact` | 998 of 1,000 |
+| `TestRandomDrillsKeepFeedExact` | 449, until the test process panicked |
+| `TestReadsContinueWhileAsyncIsBlocked` and the tests of `storage/engine`, from seed 0 | 1,000 of 1,000 |
+| The other random tests | Not run, or not finished in time |
+
+| Seeds | Failure | Diagnosis |
+|---|---|---|
+| Recovery 99001011 | A scan times out for a minute after transient read errors on both replicas | An open bug, which the README lists. No shard has a stored intent, so the leader's memory probably blocks the read |
+| Recovery 99002151 | `apply` neither puts back nor lists a transaction | By its log, a gap of the model. The retry had succeeded, so `apply` skipped it as documented, although a revert of that ledger had removed the retry |
+| Feed promotions 99000026, 99000432 | A consumer is refused, because a promotion may have dropped writes of its snapshot | Not diagnosed. In the second, the promotion left a shard without any replica, so the refusal may be right |
+| Feed drills, seed unknown | `test executed panic(nil) or runtime.Goexit` | Not examined |
+
 ## Not covered
 
 - The simulated clients bypass the router. The independent check uses every interface.

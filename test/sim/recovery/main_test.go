@@ -112,9 +112,18 @@ func TestSeedReplaysIdentically(t *testing.T) {
 	}
 }
 
-// runChild gives seed its own process, because the product's pooled compressors hold channels, and a channel belongs to
+// runChild requires that seed passes.
+func runChild(t *testing.T, seed uint64, flags ...string) seedResult {
+	result := runSeedProcess(t, seed, flags...)
+	if result.Error != "" {
+		t.Fatal(result.Error)
+	}
+	return result
+}
+
+// runSeedProcess gives seed its own process, because the product's pooled compressors hold channels, and a channel belongs to
 // the bubble that created it.
-func runChild(t *testing.T, seed uint64, flags ...string) (result seedResult) {
+func runSeedProcess(t *testing.T, seed uint64, flags ...string) (result seedResult) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	child := exec.CommandContext(t.Context(), executable, "-test.run=^TestRandomRecoveries$", "-test.timeout=5m", "-child",
@@ -129,9 +138,6 @@ func runChild(t *testing.T, seed uint64, flags ...string) (result seedResult) {
 	output, err := child.Output()
 	require.NoError(t, err, "seed=%d: %s%s", seed, output, &stderr)
 	require.NoError(t, json.Unmarshal(output, &result), "seed=%d: %s", seed, output)
-	if result.Error != "" {
-		t.Fatal(result.Error)
-	}
 	return result
 }
 
