@@ -5,7 +5,31 @@ The list is model-labelled. [test/PROMISES.md](../../test/PROMISES.md) names the
 
 ## The final run
 
-FINAL
+Commit 983d66e7, run once: **no violation**. The machine has 32 Intel Xeon cores and one disk. Simulations and builds ran beside it, with a load average of 60 to 155. It used 7.2 GB of disk.
+
+```sh
+taskset --cpu-list 0-4 bin/independent run /tmp/check --duration 30m15s --rate 1000 --transfer-rate 200 --feed --link-cpus 5 --cluster-cpus 6-19 \
+  --scenarios cut-link,kill-primary-node,switchover,promote-sync-stop-time,flap-link,no-majority,promote-consistent,kill-secondary-node,gray-link,promote-all-writes,overlap-1,promote-async-state-id \
+  -- --nodes 60 --shards 20000 --recover-after 3s
+```
+
+| | |
+|---|---|
+| Duration; calls without transfers | 1,831 s; 2,777,953 |
+| Faults | 50 of the 59 scenarios, with 25 separations of the sites, 2 switchovers and 21 promotions (10 `no-data-loss`) |
+| Acknowledgments: sync, async, sync-recover | 495,744; 344,087; 173,422 |
+| Acknowledged writes that promotions dropped, as their reports said | 15,262, and 418 transfers |
+| Longest call: Go, gRPC, HTTP, proxy | 9.0; 8.1; 8.2; 9.0 s |
+| Transfers | 77,471 acknowledgments and 38,911 rejections in 3,989 ledgers; 3,793 ledger states in snapshots and exports |
+| Feed, each consumer | 1,033,425 requests and 1,565 reapplied changes. 238 writes arrived merged |
+| Feed: default, single-site | 151 and 195 kills; 2,250 and 2,627 comparisons of a prefix with its snapshot; 0 and 19 rollbacks |
+| Recovery tokens; expiry | 5,587 writes; 13,604 assertions, and a removal at most 36 s late |
+
+What it did not exercise:
+
+- No promotion split a transaction, so no retry got `partly_applied` and no change was `partial`. Only rehearsals 1 and 4 had those, on 128 shards: 27 split transactions, and 17 such answers.
+- The time ended before `duplicate-process`, `hang-node`, `incremental-rejoin`, `overlap-rejoin`, `overlap-switchover`, `promote-async-none`, `promote-manual-forced`, `promote-sync-none`, `remove-needed-nodes`.
+  So `rejoin` had no case; rehearsal 6 had one at this size.
 
 ## Promises
 
