@@ -107,7 +107,7 @@ The last sweep ran on commit 983d66e7, from seed 99000000. Nothing was corrected
 | `TestRandomPaymentsReturnOnce` | 835 of 835. The run of the first 167 reached its time limit |
 | `TestRandomFaultsKeepFeedExact` | 1,000 of 1,000 |
 | `TestRandomPromotionsKeepFeedExact` | 998 of 1,000 |
-| `TestRandomDrillsKeepFeedExact` | 449, until the test process panicked |
+| `TestRandomDrillsKeepFeedExact` | 449, until the test process panicked. In processes of 4 seeds, 936 passed, 1 failed and the others did not finish |
 | `TestReadsContinueWhileAsyncIsBlocked` and the tests of `storage/engine`, from seed 0 | 1,000 of 1,000 |
 | The other random tests | Not run, or not finished in time |
 
@@ -115,8 +115,8 @@ The last sweep ran on commit 983d66e7, from seed 99000000. Nothing was corrected
 |---|---|---|
 | Recovery 99001011 | A scan times out for a minute after transient read errors on both replicas | An open bug, which the README lists. No shard has a stored intent, so the leader's memory probably blocks the read |
 | Recovery 99002151 | `apply` neither puts back nor lists a transaction | By its log, a gap of the model. The retry had succeeded, so `apply` skipped it as documented, although a revert of that ledger had removed the retry |
-| Feed promotions 99000026, 99000432 | A consumer is refused, because a promotion may have dropped writes of its snapshot | Not diagnosed. In the second, the promotion left a shard without any replica, so the refusal may be right |
-| Feed drills, seed unknown | `test executed panic(nil) or runtime.Goexit` | Not examined |
+| Feed promotions 99000026, 99000432 | A consumer is refused, because a promotion may have dropped writes of its snapshot | By their logs, a gap of the model. Both promoted a minority with two nodes declared dead, for which the manual states `changes_lost`. `excuseLostDisks` is unchanged |
+| Feed drill 99000870 | `apply` stops and asks for another run. The panic was that assertion, on the parent test | An open bug, which the README lists. The second run succeeds, and the feed stays exact |
 
 ## Not covered
 

@@ -5,7 +5,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Part | State |
 |---|---|
 | Jobs | Rewinds, superseded ranges and tombstones are still stored among the request IDs. A large shard refuses requests while it installs a change |
-| Random recoveries | Four [sweeps](transaction-checks.md#sweeps) of 3,000 seeds had 11, 8, 4 and 2 failures. Two of those are rows of the README, and one is an open gap of the model. The last sweep also had three failures of the feed's random tests, which are not diagnosed. The model resolves only conflicts across tags |
+| Random recoveries | Four [sweeps](transaction-checks.md#sweeps) of 3,000 seeds had 11, 8, 4 and 2 failures. Two of those are rows of the README, and one is an open gap of the model. The last sweep also had three failures of the feed's random tests: a row of the README, and two from one gap of the model. Two expected-failure tests replay a seed, and need a directed schedule. The model resolves only conflicts across tags |
 | Catch-up | It missed the factor of 2 in two of three runs at half of the peak, and near the peak and with 8,000 shards when those were last measured. Async leaves a one-core node 7% of its processor, and removing the garbage collections does not help: [profiles and next steps](isolation.md#fourth-series-without-garbage-collections). The stall at a drop has not been measured on 60 nodes since the [relay](relay.md) |
 | `apply` | It [misses the target](apply-speed.md) of 50,000 transactions/s at 20,000 shards. Overlapping its send windows is untried, and transactions across shards are not tuned |
 | Transfers | The leaders' event loops limit them, because the coordinator and the participant run serially. The second pass of `dr audit` has all parts of the unbalanced epochs in memory |

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -23,6 +25,8 @@ type drill struct {
 	*simtest.ReconciledShard
 	workload      *workload
 	isPartialKept bool
+	// onApplyError, if set, takes the error of a first apply, which is then repeated.
+	onApplyError func(error)
 }
 
 func (d *drill) runWorkload(maxDuration time.Duration) {
@@ -110,26 +114,48 @@ func (d *drill) applyExports(lostSite base.SiteID, removals sim.RemovalRecorder)
 		d.Schedule(d.DrawDuration(0, 2*time.Millisecond), func() { d.RequestSnapshot(func(base.Snapshot) {}) })
 		return false
 	}
-	_, err := d.TryApply(append(file.Bytes(), dropped...), false)
-	require.NoError(d.T, err)
+	export := append(file.Bytes(), dropped...)
+	_, err := d.TryApply(export, false)
+	if err != nil && d.onApplyError != nil {
+		d.onApplyError(err)
+		_, err = d.TryApply(export, false)
+	}
+	if err != nil {
+		d.Failf("apply: %v", err)
+	}
+}
+
+func (d *drill) runSteps() {
+	consumers := startConsumers(d.Cluster, Options{MayBePartial: func() bool { return d.isPartialKept }}, "{account1}/", "{account")
+	d.workload = startWorkload(d.Cluster)
+	steps := []func(){d.crashNodes, d.drainNode, d.cutLink, d.switchOver, d.loseSite, sim.DrawItem(d.Cluster, []func(){d.crashNodes, d.loseSite})}
+	for _, index := range d.Random.Perm(len(steps)) {
+		d.runWorkload(2 * time.Second)
+		steps[index]()
+		d.WaitUntilSettled()
+	}
+	d.workload.isStopped = true
+	checkConsumers(consumers)
+}
+
+func drawDrillOptions(seed uint64) sim.Options {
+	options := drawOptions(seed)
+	options.NodeCount, options.ShardCount, options.Settings.LinkBitsPerSecond = max(options.NodeCount, 3), options.ShardCount+1, 1e10
+	return options
 }
 
 func TestRandomDrillsKeepFeedExact(t *testing.T) {
 	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
-		d := &drill{ReconciledShard: simtest.NewReconciledShard(t, c)}
-		consumers := startConsumers(c, Options{MayBePartial: func() bool { return d.isPartialKept }}, "{account1}/", "{account")
-		d.workload = startWorkload(c)
-		steps := []func(){d.crashNodes, d.drainNode, d.cutLink, d.switchOver, d.loseSite, sim.DrawItem(c, []func(){d.crashNodes, d.loseSite})}
-		for _, index := range c.Random.Perm(len(steps)) {
-			d.runWorkload(2 * time.Second)
-			steps[index]()
-			c.WaitUntilSettled()
-		}
-		d.workload.isStopped = true
-		checkConsumers(consumers)
-	}, func(seed uint64) sim.Options {
-		options := drawOptions(seed)
-		options.NodeCount, options.ShardCount, options.Settings.LinkBitsPerSecond = max(options.NodeCount, 3), options.ShardCount+1, 1e10
-		return options
+		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c)}).runSteps()
+	}, drawDrillOptions)
+}
+
+// No directed schedule is known, so a change of the random stream can hide this bug.
+func TestKnownIssueApplyStopsWithoutRecovery(t *testing.T) {
+	t.Parallel()
+	var applyErr error
+	simtest.RunScenario(t, drawDrillOptions(99000870), func(c *sim.Cluster) {
+		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c), onApplyError: func(err error) { applyErr = err }}).runSteps()
 	})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, applyErr) })
 }
