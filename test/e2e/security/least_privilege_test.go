@@ -290,6 +290,7 @@ func (f *privilegeFixture) sumAccessLog() map[string]float64 {
 
 func TestAccessLogCountsEveryInterface(t *testing.T) {
 	f := startPrivilegeFixture(t)
+	f.WaitUntilSettled() // A request to a shard whose leader has yet to move is redirected, and counts at both nodes.
 	limited := f.loadSource("limited")
 	for _, line := range []string{"GET /v1/kv/" + ownKey, "PUT /v1/kv/other/1", "GET /v1/scan?prefix=other/", "DELETE /v1/kv/" + foreignKey} {
 		f.sendRequest(limited, f.node.Addresses.HTTP, line, "")
