@@ -95,7 +95,7 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 			return err
 		}
 		if settings.FeedRetention > 0 && current.ClusterVersion != 0 { // A controller of version 4 would ignore the field.
-			if err := version.CheckFinalized("the change feed", version.Version(current.ClusterVersion)); err != nil {
+			if err := version.CheckFeature("the change feed", version.Version(current.ClusterVersion), version.V5); err != nil {
 				return err
 			}
 		}

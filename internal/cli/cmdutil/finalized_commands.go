@@ -10,7 +10,7 @@ import (
 // finalizedCommands, with their subcommands, exist only in the form of version.Latest. `dr fence` and `dr promote` are not
 // among them, because a promotion finalizes the upgrade.
 var finalizedCommands = []string{
-	"cert revoke", "dr accept-loss", "dr conflicts", "dr import", "dr readmit", "dr reconcile", "dr recover", "dr rejoin", "dr resume-writes",
+	"dr accept-loss", "dr conflicts", "dr import", "dr readmit", "dr reconcile", "dr recover", "dr rejoin", "dr resume-writes",
 	"import", "restore", "revert", "salvage",
 }
 

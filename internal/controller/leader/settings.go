@@ -51,7 +51,7 @@ func checkFeedUpdate(update *twinkvv1.Settings, current *topology.Topology) erro
 	if update.GetFeedRetentionMs() == 0 {
 		return nil
 	}
-	return version.CheckFinalized("the change feed", current.ClusterVersion)
+	return version.CheckFeature("the change feed", current.ClusterVersion, version.V5)
 }
 
 // These bound the settings, which each node stores. X.509 has the same limit for a common name, in characters.
@@ -64,7 +64,7 @@ const (
 func addRevokedNames(revoked, added []string, current *topology.Topology) ([]string, error) {
 	revoked = slices.Clone(revoked)
 	for _, name := range added {
-		if err := version.CheckFinalized("a revocation", current.ClusterVersion); err != nil {
+		if err := version.CheckFeature("a revocation", current.ClusterVersion, version.V5); err != nil {
 			return nil, err
 		}
 		isMember := func(node topology.Node) bool { return node.Name == name && node.State != topology.NodeRemoved }

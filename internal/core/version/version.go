@@ -20,8 +20,10 @@ const (
 	V4 Version = 4
 	// V5 stages changes that span several log entries, and keeps typed records of stores and missing writes.
 	V5 Version = 5
+	// V6 records what `dr reconcile apply` needs to put each dropped transaction back exactly once.
+	V6 Version = 6
 	// Latest is the highest version that this binary supports.
-	Latest = V5
+	Latest = V6
 )
 
 // ErrUnsupported means that a binary cannot run at a cluster version. It never implies damaged data.
@@ -48,10 +50,15 @@ func MakeFeatureError(feature string, actual, required Version) error {
 
 // CheckFinalized returns a FeatureError for feature if actual is below Latest.
 func CheckFinalized(feature string, actual Version) error {
-	if actual >= Latest {
+	return CheckFeature(feature, actual, Latest)
+}
+
+// CheckFeature returns a FeatureError for feature if actual is below required.
+func CheckFeature(feature string, actual, required Version) error {
+	if actual >= required {
 		return nil
 	}
-	return MakeFeatureError(feature, actual, Latest)
+	return MakeFeatureError(feature, actual, required)
 }
 
 // UpgradeAdvice tells an operator how to raise the cluster version.
