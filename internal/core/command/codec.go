@@ -135,7 +135,7 @@ func DecodeCommand(data []byte, command *Command) error {
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
 		return reader.Finish()
-	case reapplicationFormat, version2ReapplicationFormat, version3ReapplicationFormat, version4ReapplicationFormat:
+	case reapplicationFormat, version5ReapplicationFormat, version2ReapplicationFormat, version3ReapplicationFormat, version4ReapplicationFormat:
 		command.Reapplication = readReapplication(&reader, data[0])
 		return reader.Finish()
 	case promotionMarkerFormat, version3MarkerFormat, version4MarkerFormat:

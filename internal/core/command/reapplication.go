@@ -11,10 +11,11 @@ import (
 )
 
 // The first byte of an encoded Command that has only Reapplication, or only IsPromotionMarker. Such a Command has no
-// Writes, so ValidateRequest refuses it from a client. Both exist from version.V5 on.
+// Writes, so ValidateRequest refuses it from a client. The first two exist from version.V5 on, and the others from version.V6 on.
 const (
-	reapplicationFormat   = 24
-	promotionMarkerFormat = 25
+	version5ReapplicationFormat = 24
+	promotionMarkerFormat       = 25
+	reapplicationFormat         = 26
 )
 
 // The kinds of an encoded ExportedWrite with IsCondition, without and with IsAbsent.
@@ -167,6 +168,8 @@ type Reapplication struct {
 	Writes          []ExportedWrite
 	Requests        []RequestRecord
 	ReapplicationRules
+	// IsVersion5 is set in the encoding of version.V5, which selects the rules of package reapplyv5 in a command, a job or an intent.
+	IsVersion5 bool
 	// Legacy is nil except in an entry from below version.V5.
 	Legacy *LegacyReapplication
 }
@@ -234,7 +237,7 @@ func (r *Reapplication) IsDecision() bool {
 
 // IsReapplication reports whether the encoded command in data has a Reapplication and no Stamp.
 func IsReapplication(data []byte) bool {
-	return len(data) > 0 && (data[0] == reapplicationFormat || isLegacyReapplicationFormat(data[0]))
+	return len(data) > 0 && (data[0] == reapplicationFormat || data[0] == version5ReapplicationFormat || isLegacyReapplicationFormat(data[0]))
 }
 
 func (r *Reapplication) listVersions() [9]*base.Version {
@@ -257,7 +260,11 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 			flags |= 1 << bit
 		}
 	}
-	buffer = codec.AppendUvarint(append(buffer, reapplicationFormat, byte(r.Action)), flags)
+	format := byte(reapplicationFormat)
+	if r.IsVersion5 {
+		format = version5ReapplicationFormat
+	}
+	buffer = codec.AppendUvarint(append(buffer, format, byte(r.Action)), flags)
 	buffer = codec.AppendUvarint(append(buffer, byte(r.WithheldStatus)), r.Generation)
 	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
 		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
@@ -276,12 +283,20 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	return AppendImport(buffer, r.Requests)
 }
 
+// AppendStoredReapplication is AppendReapplication for a record that describes a transaction, and selects no rules. A replica of
+// version.V5 stores the same bytes.
+func AppendStoredReapplication(buffer []byte, r *Reapplication) []byte {
+	stored := *r
+	stored.IsVersion5 = true
+	return AppendReapplication(buffer, &stored)
+}
+
 // readReapplication decodes what follows the byte format.
 func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
-	if format != reapplicationFormat {
+	if format != reapplicationFormat && format != version5ReapplicationFormat {
 		return readLegacyReapplication(reader, format)
 	}
-	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyExpireCounter)))}
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyExpireCounter))), IsVersion5: format == version5ReapplicationFormat}
 	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
@@ -473,12 +488,19 @@ func DecodeReapplication(data []byte) (*Reapplication, error) {
 	return decoded, reader.Finish()
 }
 
+// DecodeStoredReapplication is the inverse of AppendStoredReapplication. A command that is made from its result has the current rules.
+func DecodeStoredReapplication(data []byte) (*Reapplication, error) {
+	decoded, err := DecodeReapplication(data)
+	decoded.IsVersion5 = false
+	return decoded, err
+}
+
 // EncodeRemovalPiece encodes a part of the export of a consistent promotion.
-func EncodeRemovalPiece(piece Reapplication) []byte { return AppendReapplication(nil, &piece) }
+func EncodeRemovalPiece(piece Reapplication) []byte { return AppendStoredReapplication(nil, &piece) }
 
 // DecodeRemovalPiece is the inverse of EncodeRemovalPiece. Every byte slice aliases data.
 func DecodeRemovalPiece(data []byte) (*Reapplication, error) {
-	piece, err := DecodeReapplication(data)
+	piece, err := DecodeStoredReapplication(data)
 	piece.Generation, piece.Legacy = 0, nil // A node of version.V4 sends both.
 	return piece, err
 }

@@ -83,7 +83,7 @@ func validateReapplication(data []byte, currentGeneration uint32) error {
 	switch decoded, err := command.DecodeReapplication(data); {
 	case err != nil:
 		return err
-	case decoded.Legacy != nil:
+	case decoded.Legacy != nil || decoded.IsVersion5:
 		return fmt.Errorf("%w: the command is from an earlier release; use the twinkv binary of the nodes", version.ErrUnsupported)
 	case decoded.Generation == 0 || uint32(decoded.Generation) >= currentGeneration:
 		return fmt.Errorf("generation=%d, expected at least 1 and below %d", decoded.Generation, currentGeneration)

@@ -268,7 +268,7 @@ func (w *WorkItem) decodePart(page command.Page) (*command.Reapplication, error)
 	if len(page.Items) == 0 {
 		return nil, fmt.Errorf("ID=%s: %w", w.GetID(), ErrWritesLost)
 	}
-	return command.DecodeReapplication(page.Items[0].Value)
+	return command.DecodeStoredReapplication(page.Items[0].Value)
 }
 
 // VisitTransactions visits the transaction of each element of items, in order, or nil for a resolved one. It has about

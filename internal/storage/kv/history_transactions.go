@@ -50,7 +50,7 @@ func (b *Batch) recordTransaction(handle *shardHandle, transaction *command.Reap
 			write.Value = nil
 		}
 	}
-	b.value = command.AppendReapplication(b.value[:0], transaction)
+	b.value = command.AppendStoredReapplication(b.value[:0], transaction)
 	handle.recordChange(change{epoch: b.epoch, key: b.value, kind: changeTransaction})
 	return nil
 }

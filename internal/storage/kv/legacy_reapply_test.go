@@ -78,10 +78,15 @@ func drawLegacyLog(seed uint64) (entries []raft.Entry) {
 func TestLegacyReapplicationsReplayWithOriginalResults(t *testing.T) {
 	// The release with cluster version 4 computes this from the same logs.
 	const expectedDigest = "88cfc51cadfa715b"
+	require.Equal(t, expectedDigest, computeReplayDigest(t, drawLegacyLog, Options{}))
+}
+
+// computeReplayDigest covers the result of each entry, and the final state, of 400 logs.
+func computeReplayDigest(t *testing.T, drawLog func(seed uint64) []raft.Entry, options Options) string {
 	digest := xxhash.New()
 	for seed := range uint64(400) {
-		entries := drawLegacyLog(seed)
-		store, results := buildStore(t, newTestEngine(), Options{}, 0, nil), make([]command.Result, len(entries))
+		entries := drawLog(seed)
+		store, results := buildStore(t, newTestEngine(), options, 0, nil), make([]command.Result, len(entries))
 		batch := store.NewBatch()
 		require.NoError(t, batch.Apply(0, entries, results))
 		require.NoError(t, batch.Commit())
@@ -95,5 +100,5 @@ func TestLegacyReapplicationsReplayWithOriginalResults(t *testing.T) {
 		require.NoError(t, image.Close())
 		fmt.Fprintln(digest, checksum.Hash)
 	}
-	require.Equal(t, expectedDigest, fmt.Sprintf("%016x", digest.Sum64()))
+	return fmt.Sprintf("%016x", digest.Sum64())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/reapply"
+	"github.com/puvela/twinkv/internal/storage/reapplyv5"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -52,7 +53,7 @@ func (b *Batch) applyReapplication(handle *shardHandle, exported *command.Reappl
 	}
 	b.expiries = b.expiries[:0]                  // The effect of the entry has only its sums.
 	result.Status = command.StatusDeletesUnknown // A shard keeps no evidence for an earlier generation.
-	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, b.entry.Index, func(transaction *reapply.Transaction) (err error) {
+	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, b.entry.Index, func(transaction reapplyTransaction) (err error) {
 		if exported.Action == command.ReapplyRelease {
 			if err := b.releaseLegacyHold(handle, exported.Generation); err != nil {
 				return err
@@ -73,15 +74,39 @@ type reapplyShard struct {
 	term base.Term
 }
 
+// reapplyTransaction has the methods of a reapply.Transaction.
+type reapplyTransaction interface {
+	ExecuteCommand() (command.Result, error)
+	CheckPart(part *command.Reapplication) (command.Result, error)
+	PlanPartWrite(part *command.Reapplication) (func(), error)
+	ResumeJob(verdict []byte, partIndex int) error
+	ValidatePart(part *command.Reapplication, isLast bool) (result command.Result, isFinal bool, err error)
+	GetResult() command.Result
+	EncodeVerdict() []byte
+	InstallPart(part *command.Reapplication, isLast bool) error
+}
+
+// openTransaction is reapply.OpenTransaction with the rules that the format of header selects.
+func (s *reapplyShard) openTransaction(context reapply.Context, state *reapply.State, header *command.Reapplication) reapplyTransaction {
+	if header.IsVersion5 {
+		if transaction := reapplyv5.OpenTransaction(s, context, state, header); transaction != nil {
+			return transaction
+		}
+	} else if transaction := reapply.OpenTransaction(s, context, state, header); transaction != nil {
+		return transaction
+	}
+	return nil
+}
+
 // runTransaction calls run, unless the generation of header is not one of the last two that ended. It keeps the changes of
 // the reapply.State only if run succeeds. The first call after an upgrade converts the progress of those generations.
 // index is that of the entry with s.term.
-func (s *reapplyShard) runTransaction(header *command.Reapplication, index base.LogIndex, run func(*reapply.Transaction) error) error {
+func (s *reapplyShard) runTransaction(header *command.Reapplication, index base.LogIndex, run func(reapplyTransaction) error) error {
 	context, state := s.describeContext(index), s.handle.copyReapplyState()
 	if err := state.ConvertLegacyProgress(s, context.LastGeneration); err != nil {
 		return err
 	}
-	transaction := reapply.OpenTransaction(s, context, state, header)
+	transaction := s.openTransaction(context, state, header)
 	if transaction == nil {
 		return nil
 	}

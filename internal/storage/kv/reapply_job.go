@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -18,17 +17,15 @@ type reapplyHandler struct {
 // reapplyStep has the decoded inputs of one step.
 type reapplyStep struct {
 	header, part *command.Reapplication
-	verdict      reapply.Verdict
 }
 
 func decodeReapplyStep(job *staging.Job, data []byte) (reapplyStep, error) {
 	header, headerError := command.DecodeReapplication([]byte(job.Descriptor))
 	part, partError := command.DecodeReapplication(data)
-	verdict, verdictError := reapply.DecodeVerdict([]byte(job.State))
 	if headerError == nil && (header.IsCommand || header.IsResolution() && part.HasDelta()) { // A job keeps no sums between its steps.
 		headerError = errors.New("a job has the command of a client, which fits one entry")
 	}
-	return reapplyStep{header, part, verdict}, errors.Join(headerError, partError, verdictError)
+	return reapplyStep{header, part}, errors.Join(headerError, partError)
 }
 
 // isClientJob reports whether job changes keys like a client's command.
@@ -40,11 +37,12 @@ func isClientJob(job *staging.Job) bool {
 	return header.Action == command.ReapplyForce
 }
 
-func (h reapplyHandler) runStep(job *staging.Job, step reapplyStep, run func(*reapply.Transaction) error) error {
+func (h reapplyHandler) runStep(job *staging.Job, step reapplyStep, run func(reapplyTransaction) error) error {
 	h.batch.prefetchPartKeys(h.handle, len(step.part.Writes), func(index int) []byte { return step.part.Writes[index].Key })
-	return (&reapplyShard{h.batch, h.handle, job.Commit.Term}).runTransaction(step.header, job.Commit.Index, func(transaction *reapply.Transaction) error {
-		transaction.Verdict = step.verdict
-		transaction.PartIndex = job.Cursor
+	return (&reapplyShard{h.batch, h.handle, job.Commit.Term}).runTransaction(step.header, job.Commit.Index, func(transaction reapplyTransaction) error {
+		if err := transaction.ResumeJob([]byte(job.State), job.Cursor); err != nil {
+			return err
+		}
 		return run(transaction)
 	})
 }
@@ -55,7 +53,7 @@ func (h reapplyHandler) ValidatePart(job *staging.Job, data []byte) (isValid boo
 	if err != nil {
 		return false, nil //nolint:nilerr // The job's result reports it.
 	}
-	err = h.runStep(job, step, func(transaction *reapply.Transaction) error {
+	err = h.runStep(job, step, func(transaction reapplyTransaction) error {
 		result, isFinal, err := transaction.ValidatePart(step.part, job.IsAtLastPart())
 		if !isFinal {
 			result = transaction.GetResult()
@@ -63,7 +61,7 @@ func (h reapplyHandler) ValidatePart(job *staging.Job, data []byte) (isValid boo
 		if result.Status == command.StatusApplied && result.Replayed {
 			result.Status = command.StatusApplicable
 		}
-		job.Result, job.State, isValid = result, string(transaction.Verdict.Encode()), !isFinal
+		job.Result, job.State, isValid = result, string(transaction.EncodeVerdict()), !isFinal
 		return err
 	})
 	return isValid, err
@@ -74,7 +72,7 @@ func (h reapplyHandler) InstallPart(job *staging.Job, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return h.runStep(job, step, func(transaction *reapply.Transaction) error {
+	return h.runStep(job, step, func(transaction reapplyTransaction) error {
 		return transaction.InstallPart(step.part, job.IsAtLastPart())
 	})
 }

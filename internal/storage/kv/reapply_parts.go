@@ -33,7 +33,7 @@ func (s *transactionShard) CheckReapplication(candidate *transaction.Intent) (re
 		return result, err
 	}
 	result.Status = command.StatusDeletesUnknown // A shard keeps no evidence for an earlier generation.
-	err = s.openReapplyShard().runTransaction(part, s.batch.entry.Index, func(transaction *reapply.Transaction) (err error) {
+	err = s.openReapplyShard().runTransaction(part, s.batch.entry.Index, func(transaction reapplyTransaction) (err error) {
 		result, err = transaction.CheckPart(part)
 		return err
 	})
@@ -87,7 +87,7 @@ func (s *transactionShard) recordExportedPart(intent *transaction.Intent, onlyRe
 		} else if !part.IsResolution() {
 			generation = part.Generation
 		}
-		if err := shard.runTransaction(part, index, func(transaction *reapply.Transaction) error { return runPlan(transaction.PlanPartWrite(part)) }); err != nil {
+		if err := shard.runTransaction(part, index, func(transaction reapplyTransaction) error { return runPlan(transaction.PlanPartWrite(part)) }); err != nil {
 			return false, err
 		}
 	}

@@ -19,7 +19,7 @@ const (
 
 // makeAttemptKey includes the home, because a command.TransactionID is unique only there.
 func makeAttemptKey(attempt command.Attempt) []byte {
-	return appendID(codec.AppendUvarint(nil, attempt.Home), attempt.GetID())
+	return AppendID(codec.AppendUvarint(nil, attempt.Home), attempt.GetID())
 }
 
 // CheckPart changes nothing. It returns command.StatusApplicable if the shard may prepare part, whose bounds it ignores.
@@ -66,7 +66,7 @@ func (t *Transaction) findWholeDecision(part *command.Reapplication) (command.Re
 	isPresent := t.retries.HasSuccess || t.item.State == ItemApplied
 	for generation := t.header.Generation - 1; generation <= t.header.Generation+1 && !isPresent; generation++ {
 		var err error
-		if isPresent, err = t.selectRecords(generation).findMark(appendID(nil, t.header.GetID()), markExecuted); err != nil {
+		if isPresent, err = t.selectRecords(generation).findMark(AppendID(nil, t.header.GetID()), markExecuted); err != nil {
 			return command.Result{}, err
 		}
 	}
@@ -174,7 +174,7 @@ func (t *Transaction) listParts() (command.Result, error) {
 		return t.describeItem(true), nil
 	}
 	t.Verdict = Verdict{conflict: conflict{header.WithheldStatus, header.FirstWriteIndex}}
-	t.Verdict.contents.addPart(header)
+	t.Verdict.contents.AddPart(header)
 	t.storeWorkPart(header, true)
 	return t.describeItem(false), nil
 }
@@ -205,7 +205,7 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 		closeItem()
 		t.recordMergedRejections()
 		if t.header.Part.IsHome() {
-			t.records.storeKeyRecord(appendID(nil, t.header.GetID()), string(markExecuted), Record{Transaction: t.context.Version, IsPermanent: true})
+			t.records.storeKeyRecord(AppendID(nil, t.header.GetID()), string(markExecuted), Record{Transaction: t.context.Version, IsPermanent: true})
 		}
 		for index := 0; index < len(part.Requests) && t.header.Generation > 1; index++ { // It may be the retry of a transaction of the earlier export.
 			t.shard.StoreRetry(t.header.Generation, &part.Requests[index])

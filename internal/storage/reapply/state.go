@@ -43,8 +43,8 @@ const slotCount = 3
 type State struct {
 	// slots is indexed by the generation modulo slotCount.
 	slots [slotCount]Progress
-	// hasWorkItems is set by the first WorkItem.
-	hasWorkItems bool
+	// HasWorkItems is set by the first WorkItem.
+	HasWorkItems bool
 }
 
 // FindProgress returns a pointer into s, or nil.
@@ -142,7 +142,7 @@ func (s *State) AppendTo(buffer []byte) []byte {
 		}
 		buffer = append(codec.AppendUvarint(buffer, p.SalvagedVersion), flags, byte(p.StoredRecords), byte(p.LostRecords), byte(p.Legacy.Interruption))
 	}
-	return codec.AppendBool(buffer, s.hasWorkItems)
+	return codec.AppendBool(buffer, s.HasWorkItems)
 }
 
 // ReadState is the inverse of State.AppendTo.
@@ -162,6 +162,6 @@ func ReadState(reader *codec.Reader) (s State) {
 		p.StoredRecords, p.LostRecords = RecordClass(reader.ReadBounded(uint64(AllRecords))), RecordClass(reader.ReadBounded(uint64(AllRecords)))
 		p.Legacy.Interruption = Interruption(reader.ReadBounded(uint64(InterruptionPermanent)))
 	}
-	s.hasWorkItems = reader.ReadBool()
+	s.HasWorkItems = reader.ReadBool()
 	return s
 }

@@ -30,7 +30,7 @@ type Verdict struct {
 func (v *Verdict) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(v.conflict.status), byte(v.ruleIndex)}, v.conflict.writeIndex)
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, v.writeCount), v.hasRepeatedWrite)
-	return v.contents.appendTo(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite), v.isPresent))
+	return v.contents.AppendTo(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite), v.isPresent))
 }
 
 // DecodeVerdict returns the zero value for empty data.
@@ -42,7 +42,7 @@ func DecodeVerdict(data []byte) (v Verdict, _ error) {
 	v.conflict.status, v.ruleIndex = command.Status(reader.ReadUint8()), int(reader.ReadUint8())
 	v.conflict.writeIndex, v.writeCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
 	v.hasRepeatedWrite, v.hasNewWrite, v.hasRewindWrite = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
-	v.isPresent, v.contents = reader.ReadBool(), readContents(&reader)
+	v.isPresent, v.contents = reader.ReadBool(), ReadContents(&reader)
 	return v, reader.Finish()
 }
 
@@ -89,6 +89,16 @@ func OpenTransaction(shard Shard, context Context, state *State, header *command
 		header:  header, shard: shard, context: context, state: state, progress: progress, records: recordSet{shard, state, header.Generation},
 	}
 }
+
+// ResumeJob continues with the part at partIndex. verdict is empty, or the result of EncodeVerdict after the preceding part.
+func (t *Transaction) ResumeJob(verdict []byte, partIndex int) (err error) {
+	t.Verdict, err = DecodeVerdict(verdict)
+	t.PartIndex = partIndex
+	return err
+}
+
+// EncodeVerdict returns what the validated parts have shown.
+func (t *Transaction) EncodeVerdict() []byte { return t.Verdict.Encode() }
 
 // hasClientCommand is false for as long as writes have been held since the promotion.
 func (t *Transaction) hasClientCommand() bool {
@@ -236,7 +246,7 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 	verdict.hasNewWrite = verdict.hasNewWrite && (!t.header.IsCommand || !verdict.hasRepeatedWrite)
 	verdict.isPresent = isInstalled || t.retries.HasSuccess || t.item.State == ItemApplied
 	verdict.writeCount, verdict.hasRewindWrite = verdict.writeCount+len(part.Writes), verdict.hasRewindWrite || part.HasRewindWrite()
-	verdict.contents.addPart(part)
+	verdict.contents.AddPart(part)
 	t.Verdict = verdict
 	return nil
 }
@@ -255,7 +265,7 @@ func (t *Transaction) repeatDecision(part *command.Reapplication, isLast bool) (
 	isKnownAbsent := decided.status != command.StatusProgressLost && decided.status != command.StatusMergedConflict
 	if isKnownAbsent && isLast && t.PartIndex == 0 && !t.header.IsDryRun && !t.header.IsTentative {
 		t.Verdict = Verdict{conflict: decided}
-		t.Verdict.contents.addPart(part)
+		t.Verdict.contents.AddPart(part)
 		t.storeWorkPart(part, true)
 	}
 	result := t.makeResult(decided, true)

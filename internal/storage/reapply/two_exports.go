@@ -96,17 +96,17 @@ func (t *Transaction) findInstallation(part *command.Reapplication) (bool, error
 	if t.context.LastGeneration < 2 || !part.HasDelta() {
 		return false, nil
 	}
-	return t.records.findMark(appendID(nil, t.header.GetID()), markInstalled)
+	return t.records.findMark(AppendID(nil, t.header.GetID()), markInstalled)
 }
 
 // recordInstallation stores what the other export needs to know about the installed part as a whole.
 func (t *Transaction) recordInstallation(part *command.Reapplication) {
 	generation, id := t.header.Generation, t.header.GetID()
 	if part.HasDelta() && t.isEarlierExport() {
-		t.selectRecords(generation+1).storeMark(appendID(nil, id), markInstalled, t.header.Version)
+		t.selectRecords(generation+1).storeMark(AppendID(nil, id), markInstalled, t.header.Version)
 	}
 	if part.HasDelta() && id.Generation < generation {
-		t.selectRecords(generation-1).storeMark(appendID(nil, id), markInstalled, t.header.Version)
+		t.selectRecords(generation-1).storeMark(AppendID(nil, id), markInstalled, t.header.Version)
 	}
 	for index := 0; index < len(part.Requests) && generation > 1; index++ {
 		if request := &part.Requests[index]; request.Result.Counters != "" { // It may be the retry of a transaction of the earlier export.

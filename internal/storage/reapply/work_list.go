@@ -35,17 +35,18 @@ const (
 
 const idSize = 4 + 8 + 8 + 1
 
-func appendID(buffer []byte, id command.TransactionID) []byte {
+// AppendID appends the form that id has in the key of a record.
+func AppendID(buffer []byte, id command.TransactionID) []byte {
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, uint32(id.Generation)), uint64(id.Version))
 	return codec.AppendBool(binary.BigEndian.AppendUint64(buffer, id.Sequence), id.IsMerged)
 }
 
 // MakeItemKey returns the key of the WorkItem with id.
-func MakeItemKey(id command.TransactionID) []byte { return appendID([]byte(ItemPrefix), id) }
+func MakeItemKey(id command.TransactionID) []byte { return AppendID([]byte(ItemPrefix), id) }
 
 // MakePartKey returns the key of a part of an open WorkItem.
 func MakePartKey(id command.TransactionID, index int) []byte {
-	return binary.BigEndian.AppendUint32(appendID([]byte(partPrefix), id), uint32(index))
+	return binary.BigEndian.AppendUint32(AppendID([]byte(partPrefix), id), uint32(index))
 }
 
 // ItemState says whether a conflict has been resolved. The zero value stands for an absent WorkItem.
@@ -68,18 +69,21 @@ type Contents struct {
 	HasRewind bool
 }
 
-func (c *Contents) addPart(part *command.Reapplication) {
+// AddPart counts part.
+func (c *Contents) AddPart(part *command.Reapplication) {
 	c.PartCount, c.WriteCount, c.HasRewind = c.PartCount+1, c.WriteCount+part.CountWrites(), c.HasRewind || part.HasRewindRequest()
 	for index := range part.Writes {
 		c.Size += len(part.Writes[index].Key) + len(part.Writes[index].Value)
 	}
 }
 
-func (c *Contents) appendTo(buffer []byte) []byte {
+// AppendTo appends the input of ReadContents.
+func (c *Contents) AppendTo(buffer []byte) []byte {
 	return codec.AppendBool(codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, c.PartCount), c.WriteCount), c.Size), c.HasRewind)
 }
 
-func readContents(reader *codec.Reader) Contents {
+// ReadContents is the inverse of Contents.AppendTo.
+func ReadContents(reader *codec.Reader) Contents {
 	readCount := func() int { return int(reader.ReadBounded(math.MaxInt64)) }
 	return Contents{readCount(), readCount(), readCount(), reader.ReadBool()}
 }
@@ -104,10 +108,11 @@ type WorkItem struct {
 	Resolution command.Resolution
 }
 
-func (w *WorkItem) encodeValue() []byte {
+// EncodeValue returns the value that DecodeWorkItem takes.
+func (w *WorkItem) EncodeValue() []byte {
 	buffer := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(w.State), byte(w.Status)}, w.Generation), w.Version)
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, w.Epoch), w.Rank)
-	return w.Resolution.AppendTo(w.appendTo(codec.AppendBool(codec.AppendUvarint(buffer, w.WriteIndex), w.IsWithheld)))
+	return w.Resolution.AppendTo(w.AppendTo(codec.AppendBool(codec.AppendUvarint(buffer, w.WriteIndex), w.IsWithheld)))
 }
 
 // DecodeWorkItem takes a record with ItemPrefix.
@@ -125,12 +130,12 @@ func DecodeWorkItem(key, value []byte) (w WorkItem, _ error) {
 	w.Generation, w.Version = base.Generation(reader.ReadUvarint()), base.Version(reader.ReadUvarint())
 	w.Epoch, w.Rank = base.ReadEpoch(&reader), int(reader.ReadBounded(math.MaxInt32))
 	w.WriteIndex, w.IsWithheld = int(reader.ReadBounded(math.MaxInt32)), reader.ReadBool()
-	w.Contents, w.Resolution = readContents(&reader), command.ReadResolution(&reader)
+	w.Contents, w.Resolution = ReadContents(&reader), command.ReadResolution(&reader)
 	return w, reader.Finish()
 }
 
 func (t *Transaction) loadWorkItem() (WorkItem, error) {
-	if !t.state.hasWorkItems {
+	if !t.state.HasWorkItems {
 		return WorkItem{}, nil
 	}
 	key := MakeItemKey(t.header.GetID())
@@ -155,7 +160,7 @@ func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
 	id := t.header.GetID()
 	stored := command.Reapplication{Version: t.header.Version, Writes: part.Writes, Requests: part.Requests}
 	stored.Generation, stored.IsCommand = t.header.Generation, t.header.IsCommand
-	t.shard.StoreWorkRecord(MakePartKey(id, t.PartIndex), command.AppendReapplication(nil, &stored))
+	t.shard.StoreWorkRecord(MakePartKey(id, t.PartIndex), command.AppendStoredReapplication(nil, &stored))
 	if !isLast {
 		return
 	}
@@ -164,12 +169,12 @@ func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
 	if !t.header.IsMultiTag() {
 		isWithheld = t.header.WithheldStatus != 0 && t.header.Version > t.progress.Position
 	}
-	t.state.hasWorkItems, t.item = true, WorkItem{
+	t.state.HasWorkItems, t.item = true, WorkItem{
 		ID: id, State: ItemOpen, Generation: cmp.Or(t.item.Generation, t.header.Generation), Version: cmp.Or(t.item.Version, t.header.Version),
 		Status: t.Verdict.conflict.status, WriteIndex: t.Verdict.conflict.writeIndex, Contents: t.Verdict.contents,
 		IsWithheld: isWithheld, Epoch: t.header.Epoch, Rank: t.header.Rank,
 	}
-	t.shard.StoreWorkRecord(MakeItemKey(id), t.item.encodeValue())
+	t.shard.StoreWorkRecord(MakeItemKey(id), t.item.EncodeValue())
 }
 
 func (t *Transaction) deleteWorkParts(firstIndex int) {
@@ -182,13 +187,13 @@ func (t *Transaction) closeWorkItem(state ItemState) {
 	t.deleteWorkParts(0)
 	closed := t.item
 	closed.State, closed.Resolution = state, t.header.Resolution
-	t.shard.StoreWorkRecord(MakeItemKey(closed.ID), closed.encodeValue())
+	t.shard.StoreWorkRecord(MakeItemKey(closed.ID), closed.EncodeValue())
 }
 
 // repeatDiscard takes a transaction with IsDroppedDiscard. If the promotion has dropped the item too, that lacks its Status.
 func (t *Transaction) repeatDiscard() {
 	if id := t.header.GetID(); t.item.State == 0 {
-		t.state.hasWorkItems, t.item = true, WorkItem{ID: id, State: ItemOpen, Generation: id.Generation, Version: id.Version}
+		t.state.HasWorkItems, t.item = true, WorkItem{ID: id, State: ItemOpen, Generation: id.Generation, Version: id.Version}
 	}
 	if t.item.State == ItemOpen {
 		t.closeWorkItem(ItemDiscarded)
@@ -204,7 +209,7 @@ func (t *Transaction) updateWorkItem() {
 		t.closeWorkItem(ItemApplied)
 	case t.item.State == ItemDiscarded && t.item.PartCount == 0: // repeatDiscard has created it.
 		t.item.Contents = t.Verdict.contents
-		t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.encodeValue())
+		t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
 	}
 }
 
@@ -233,7 +238,7 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 			return command.Result{}, false, err
 		} else if retry.isSet() { // Its client has got a final rejection, and may have sent a new transaction instead.
 			t.item.Status = retry.status
-			t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.encodeValue())
+			t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
 			return command.Result{Status: retry.status}, true, nil
 		}
 	}

@@ -1,0 +1,233 @@
+package reapplyv5
+
+import (
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/reapply"
+)
+
+// An exported multi-tag transaction is executed again as a new attempt (package transaction). Each prepare applies the rules of
+// any other transaction to its part, with CheckPart. The parts of a shard return in no fixed order, so its position does not
+// cover them. Instead the home marks the transaction when it writes its part, and it alone has the WorkItem, with all writes.
+
+const (
+	// recoveredSuffix ends the ID of the record of a part that a retained intent has written. Its key is a result of makeAttemptKey,
+	// Transaction is the version of the writes, and Payload is set once an export has confirmed them.
+	recoveredSuffix = "\x14"
+	// markExecuted: the key is the encoded command.TransactionID of a multi-tag transaction that an export has executed again.
+	markExecuted keyMark = "\x15"
+)
+
+// makeAttemptKey includes the home, because a command.TransactionID is unique only there.
+func makeAttemptKey(attempt command.Attempt) []byte {
+	return reapply.AppendID(codec.AppendUvarint(nil, attempt.Home), attempt.GetID())
+}
+
+// CheckPart changes nothing. It returns command.StatusApplicable if the shard may prepare part, whose bounds it ignores.
+// Replayed means that the home has decided the transaction before, and Version is then set if the work list has it open.
+// A transaction is answered before its parts are written, so a conflict on a key that an earlier one still locks is not final.
+// The status is then command.StatusShardLocked.
+func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, error) {
+	if !t.header.IsResolution() {
+		if _, isFound, err := t.findRecovery(); isFound || err != nil {
+			return command.Result{Status: command.StatusPartRecovered}, err
+		}
+	}
+	if t.header.Part.IsHome() {
+		if result, err := t.findWholeDecision(part); result.Status != 0 || err != nil {
+			return result, err
+		}
+	}
+	found, err := t.findPartConflict(part)
+	if !found.isSet() {
+		found.status = command.StatusApplicable
+	} else if found.writeIndex < len(part.Writes) && t.shard.HasPendingExportedWrite(part.Writes[found.writeIndex].Key) {
+		return command.Result{Status: command.StatusShardLocked}, err
+	}
+	return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
+}
+
+// findRecovery returns the record of a retained intent that has written the part. It is zero if that intent is still prepared.
+func (t *Transaction) findRecovery() (record reapply.Record, isFound bool, err error) {
+	key := makeAttemptKey(t.header.Part.Attempt)
+	if t.shard.HasIntent(t.header.Part.Attempt) {
+		return record, true, nil
+	}
+	for generation := t.header.Generation; generation <= t.context.LastGeneration && !isFound && err == nil; generation++ {
+		record, isFound, err = t.selectRecords(generation).loadKeyRecord(key, recoveredSuffix)
+	}
+	return record, isFound, err
+}
+
+// findWholeDecision returns the zero value if the transaction is absent, and may be executed.
+func (t *Transaction) findWholeDecision(part *command.Reapplication) (command.Result, error) {
+	if err := t.loadHistory(part); err != nil {
+		return command.Result{}, err
+	}
+	isPresent := t.retries.HasSuccess || t.item.State == reapply.ItemApplied
+	for generation := t.header.Generation - 1; generation <= t.header.Generation+1 && !isPresent; generation++ {
+		var err error
+		if isPresent, err = t.selectRecords(generation).findMark(reapply.AppendID(nil, t.header.GetID()), markExecuted); err != nil {
+			return command.Result{}, err
+		}
+	}
+	switch {
+	case isPresent:
+		return command.Result{Status: command.StatusApplied, Replayed: true}, nil
+	case t.item.State == reapply.ItemDiscarded:
+		return command.Result{Status: command.StatusDiscarded, Replayed: true}, nil
+	case t.header.IsResolution() && t.item.State != reapply.ItemOpen:
+		return command.Result{Status: command.StatusConflictUnknown}, nil
+	case t.header.IsResolution() && t.item.Status == command.StatusPartsMissing:
+		return command.Result{Status: command.StatusPartsMissing}, nil
+	case !t.header.IsResolution() && t.item.State == reapply.ItemOpen && !t.item.IsWithheld && t.item.Generation >= t.header.Generation:
+		return t.describeItem(true), nil
+	default:
+		return command.Result{}, nil
+	}
+}
+
+func (t *Transaction) describeItem(isReplayed bool) command.Result {
+	return command.Result{Status: t.item.Status, FailedCondition: t.item.WriteIndex, Version: t.item.Version, Replayed: isReplayed}
+}
+
+func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, error) {
+	if t.header.IsResolution() {
+		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil || t.header.OverridesRejection {
+			return restored, err
+		}
+		return t.checkRequests(part)
+	}
+	t.canRenumber = true
+	found, _, err := t.findConflict(part)
+	if !found.isSet() && len(part.Requests) > 0 && t.hasClientCommand() && !t.retries.IsComplete { // No sum shows a retry.
+		found.status = command.StatusRejectionsUnknown
+	}
+	if found.isSet() || err != nil {
+		return found, err
+	}
+	return t.checkExpiredCounters(part)
+}
+
+// executeMultiTagCommand is ExecuteCommand for the commands that write no part.
+func (t *Transaction) executeMultiTagCommand() (command.Result, error) {
+	if t.shard.HasIntent(t.header.Part.Attempt) || t.header.Action == command.ReapplyListParts && t.shard.IsReexecuting(t.header.GetID()) {
+		return command.Result{Status: command.StatusShardLocked}, nil
+	}
+	switch t.recordMergedRejections(); t.header.Action {
+	case command.ReapplyCheckPart:
+		return t.previewPart()
+	case command.ReapplyListParts:
+		return t.listParts()
+	case command.ReapplyBlockPart:
+		t.Verdict.conflict.status = t.header.WithheldStatus
+		return command.Result{Status: command.StatusApplied}, t.blockKeys(t.header)
+	case command.ReapplyExpireCounter:
+		return t.expireCounter()
+	default: // Only a prepare may execute a part.
+		return command.Result{Status: command.StatusJobMalformed}, nil
+	}
+}
+
+// previewPart is CheckPart with the result of previewCounters. It confirms the writes of a retained intent.
+func (t *Transaction) previewPart() (command.Result, error) {
+	result, err := t.CheckPart(t.header)
+	if err != nil {
+		return result, err
+	}
+	switch result.Status {
+	case command.StatusApplicable:
+		result.Counters, err = t.previewCounters(t.header)
+	case command.StatusPartRecovered:
+		err = t.confirmRecovery()
+	}
+	return result, err
+}
+
+func (t *Transaction) confirmRecovery() error {
+	key := makeAttemptKey(t.header.Part.Attempt)
+	record, isFound, err := t.records.loadKeyRecord(key, recoveredSuffix)
+	if !isFound || record.Payload != 0 || err != nil {
+		return err
+	}
+	if err := t.records.confirmWrites(t.header.Writes, record.Transaction); err != nil {
+		return err
+	}
+	t.records.storeKeyRecord(key, recoveredSuffix, reapply.Record{Transaction: record.Transaction, Payload: 1, IsPermanent: true})
+	return nil
+}
+
+// listParts returns the decision of the home, which is the conflict of the header unless it has had another.
+func (t *Transaction) listParts() (command.Result, error) {
+	header := t.header
+	decided, err := t.findWholeDecision(header)
+	isOpen := t.item.State == reapply.ItemOpen
+	switch {
+	case err != nil:
+		return decided, err
+	case decided.Status == command.StatusApplied && isOpen:
+		t.closeWorkItem(reapply.ItemApplied)
+		return decided, nil
+	case isOpen && header.WithheldStatus == command.StatusRequestIDReused:
+	case decided.Status != 0:
+		return decided, nil
+	case isOpen && header.WithheldStatus == command.StatusPartsMissing && t.item.WriteCount >= header.CountWrites():
+		return t.describeItem(true), nil
+	}
+	t.Verdict = Verdict{conflict: conflict{header.WithheldStatus, header.FirstWriteIndex}}
+	t.Verdict.contents.AddPart(header)
+	t.storeWorkPart(header, true)
+	return t.describeItem(false), nil
+}
+
+// PlanPartWrite precedes the commit of a part that CheckPart has accepted. It does the reads of the returned function, which
+// records that commit.
+func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err error) {
+	if t.header.Part.IsHome() {
+		if t.item, err = t.loadWorkItem(); err != nil {
+			return nil, err
+		}
+	}
+	closeItem := func() {
+		if t.item.State == reapply.ItemOpen {
+			t.closeWorkItem(reapply.ItemApplied)
+		}
+	}
+	if t.header.IsResolution() {
+		return closeItem, nil
+	}
+	overlaps, err := t.loadOverlaps(part)
+	if err != nil {
+		return nil, err
+	}
+	renumberKeys, err := t.records.planRenumbering(t.shard, part.Writes, t.context.Version, true)
+	return func() {
+		renumberKeys()
+		closeItem()
+		t.recordMergedRejections()
+		if t.header.Part.IsHome() {
+			t.records.storeKeyRecord(reapply.AppendID(nil, t.header.GetID()), string(markExecuted), reapply.Record{Transaction: t.context.Version, IsPermanent: true})
+		}
+		for index := 0; index < len(part.Requests) && t.header.Generation > 1; index++ { // It may be the retry of a transaction of the earlier export.
+			t.shard.StoreRetry(t.header.Generation, &part.Requests[index])
+		}
+		for index := range part.Writes {
+			t.storeMarks(&part.Writes[index])
+		}
+		t.updateOverlaps(part, overlaps)
+	}, err
+}
+
+// PlanRecovery is PlanPartWrite for an intent of attempt that the last promotion has retained. The old site may have written
+// it too, and then exports it.
+func PlanRecovery(shard reapply.Shard, context reapply.Context, state *reapply.State, attempt command.Attempt, writes []command.ExportedWrite) (func(), error) {
+	if state.FindProgress(context.LastGeneration) == nil {
+		return func() {}, nil
+	}
+	records := recordSet{shard, state, context.LastGeneration}
+	renumberKeys, err := records.planRenumbering(shard, writes, context.Version, false)
+	return func() {
+		renumberKeys()
+		records.storeKeyRecord(makeAttemptKey(attempt), recoveredSuffix, reapply.Record{Transaction: context.Version, IsPermanent: true})
+	}, err
+}
