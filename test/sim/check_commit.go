@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -96,6 +98,7 @@ func (c *Cluster) checkCommit(p *Process, shard base.ShardID, observed *shardObs
 		}
 		record.terms[index] = term
 	}
+	c.checkEntrySizes(p, shard, group.GetEntries(max(observed.commit+1, group.GetFirstIndex()), commit, math.MaxInt))
 	if marker, index := group.GetMarker(); index <= commit {
 		record.marker = max(record.marker, marker)
 	}
@@ -115,6 +118,16 @@ func (c *Cluster) checkCommit(p *Process, shard base.ShardID, observed *shardObs
 		}
 		return attempt.Entry.Index <= commit
 	})
+}
+
+// checkEntrySizes verifies that no committed entry exceeds the largest single command.
+func (c *Cluster) checkEntrySizes(p *Process, shard base.ShardID, entries []raft.Entry) {
+	const maxEntrySize = command.MaxJobPartSize + 1<<10
+	for index := range entries {
+		if size := len(entries[index].Data); size > maxEntrySize {
+			c.Failf("%s committed index=%d of shard=%d with size=%d, expected at most %d", p, entries[index].Index, shard, size, maxEntrySize)
+		}
+	}
 }
 
 // checkDurability verifies a leader's new commit index against the disks, under its configuration before

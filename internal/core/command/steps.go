@@ -18,6 +18,9 @@ const (
 	largeStepsFlag    = 2
 )
 
+// StepsHeaderSize is the size of the data of an entry before its first step.
+const StepsHeaderSize = 1
+
 // MaxReportedPartCount is the number of shards up to which a Result lists the Parts of a transaction.
 const MaxReportedPartCount = 64
 
@@ -30,10 +33,15 @@ func UpdateStepsHeader(entry, part []byte) []byte {
 	if len(part) > 0 && NeedsStamp(part) {
 		entry[0] |= expiringStepsFlag
 	}
+	MarkLargePart(entry, part)
+	return entry
+}
+
+// MarkLargePart makes IsLarge hold for an entry with steps if it holds for part, which one of them prepares or writes.
+func MarkLargePart(entry, part []byte) {
 	if len(part) > 0 && IsLarge(part) {
 		entry[0] |= largeStepsFlag
 	}
-	return entry
 }
 
 // HasSteps reports whether data is an encoded Command with Steps.

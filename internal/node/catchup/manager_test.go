@@ -9,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -103,6 +105,19 @@ func TestEntryLargerThanBudgetIsTransferred(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.commitEntries(0, 3, 1<<20)
 	c.nodes[voterNode].manager.SetBudget(256 << 10)
+	c.startCatchUp(voterNode)
+	c.requireCaughtUp(voterNode)
+}
+
+// A log of version.V5 can have such an entry.
+func TestEntryLargerThanFrameIsTransferred(t *testing.T) {
+	c := newTestCluster(t, 1)
+	previous := c.nodes[followerNode].groups[0].GetLastID()
+	entries := c.makeEntries(previous, 3, 1, 1)
+	entries[0].Data = command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte("key"), Value: make([]byte, wire.MaxFrameSize)}}})
+	for _, id := range []base.NodeID{leaderNode, followerNode} {
+		require.NoError(t, c.nodes[id].AppendCommitted(0, 3, 0, previous, entries))
+	}
 	c.startCatchUp(voterNode)
 	c.requireCaughtUp(voterNode)
 }

@@ -5,9 +5,9 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
-	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/delta"
+	"github.com/puvela/twinkv/internal/storage/wal"
 )
 
 const (
@@ -18,6 +18,8 @@ const (
 	maxPullCount = 256
 	// maxRemainingSize bounds an estimate, so that sums of estimates cannot overflow.
 	maxRemainingSize = 1 << 42
+	// maxEncodingSize admits an oversized result with any entry that a log can hold. Those of version.V5 can exceed a frame.
+	maxEncodingSize = wal.MaxPayloadSize + maxChunkSize
 )
 
 type messageKind uint8
@@ -162,7 +164,7 @@ func decodeRequest(message envelope) (*request, error) {
 // readEncodingSize reads a size or an offset within the encoding of an oversized result.
 func readEncodingSize(reader *codec.Reader) int {
 	size := reader.ReadUvarint()
-	if size > wire.MaxFrameSize {
+	if size > maxEncodingSize {
 		reader.Fail()
 		return 0
 	}

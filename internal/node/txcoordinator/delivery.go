@@ -257,7 +257,7 @@ func (a *attempt) repeatSteps(now env.Instant) {
 			a.sendStep(index, txmessage.KindStep)
 		case p.state != partUnsent && p.state != partSent || now < p.retryAt:
 		case p.state == partSent && a.coordinator.backlog.isQueued(p.startedAt, now):
-		case p.state == partSent && a.stepKind == transaction.StepPrepare:
+		case p.state == partSent && (a.stepKind == transaction.StepPrepare || a.stepKind == transaction.StepInspect):
 			p.isPolled = true
 			a.sendStep(index, txmessage.KindPoll)
 		default:

@@ -15,7 +15,7 @@
 //   - An attempt commits if all its shards vote, unless the leader that began it has appended its abort. A commit is therefore
 //     acknowledged with the last vote, and a later leader finds the same outcome with fences.
 //   - Any other result, and every resolve, follows the commit of the decide.
-//   - A request ID has one attempt at a time. A retry joins it.
+//   - A request ID has one attempt at a time. A retry joins it, and the calls of an attempt share one inspection.
 //   - An attempt is aborted only if it blocks an older request, blocks any request while it lacks a vote for a timeout that
 //     doubles, or outlives its calls. The next attempt keeps its priority, so no request starves.
 //   - Outside sync, a call that requires both sites gets no result until the primary site holds the committed entries of each other shard.

@@ -1,6 +1,8 @@
 package txcoordinator
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
@@ -21,15 +23,24 @@ func (c *Coordinator) ConfirmResult(home Home, data []byte, result command.Resul
 		coordinator: c, home: home, requestID: c.decoded.RequestID, fingerprint: command.ComputeFingerprint(data),
 		data: data, parts: transaction.Split(&c.decoded, c.host.GetShardCount()),
 	}
-	r.confirmResult(call, checkedResult{result, epoch}, r.needsInspection(&result))
+	r.confirmResult([]Call{call}, checkedResult{result, epoch}, r.needsInspection(&result))
 }
 
-func (r *request) confirmResult(call Call, checked checkedResult, needsInspection bool) {
+// confirmResult takes the result for the first of calls. They share one inspection.
+func (r *request) confirmResult(calls []Call, checked checkedResult, needsInspection bool) {
 	if needsInspection {
-		r.startInspection(call, checked)
-	} else {
-		r.releaseResult(call, checked)
+		r.startInspection(calls, checked)
+		return
 	}
+	for _, call := range calls {
+		r.releaseResult(call, checked)
+		markReplayed(&checked.result)
+	}
+}
+
+// markReplayed makes result that of a later call of the same execution.
+func markReplayed(result *command.Result) {
+	result.Replayed = result.Replayed || result.Status != command.StatusRequestIDReused
 }
 
 // releaseResult passes call through the copy check, if it needs that.
@@ -61,9 +72,9 @@ func (r *request) needsInspection(result *command.Result) bool {
 	}
 }
 
-// startInspection takes call from r, which may end before the inspection does.
-func (r *request) startInspection(call Call, checked checkedResult) {
-	a, result := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: []Call{call}}).addAttempt(), &checked.result
+// startInspection takes calls from r, which may end before the inspection does.
+func (r *request) startInspection(calls []Call, checked checkedResult) {
+	a, result := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls)}).addAttempt(), &checked.result
 	a.checkedResult, a.inspections = &checked, make([]transaction.Inspection, len(r.parts))
 	a.beginPhase(transaction.StepInspect, a.parts)
 	var decoded command.Command
@@ -94,8 +105,10 @@ func (a *attempt) handleInspection(p *part, reply *txmessage.Message) {
 		now := a.coordinator.host.GetInstant()
 		a.scheduleRetry(p, now.Add(computeBackoff(now.Sub(p.startedAt))))
 	case transaction.StatusRejected:
-		a.checkedResult.result = reply.Result
-		a.endInspection()
+		a.endAttempt()
+		for _, call := range a.request.calls {
+			a.request.releaseResult(call, checkedResult{reply.Result, a.checkedResult.epoch})
+		}
 	default:
 		a.confirmPart(p)
 	}
@@ -104,11 +117,7 @@ func (a *attempt) handleInspection(p *part, reply *txmessage.Message) {
 func (a *attempt) confirmPart(p *part) {
 	p.state = partDone
 	if a.pendingCount--; a.pendingCount == 0 {
-		a.endInspection()
+		a.endAttempt()
+		a.request.confirmResult(a.request.calls, *a.checkedResult, false)
 	}
-}
-
-func (a *attempt) endInspection() {
-	a.endAttempt()
-	a.request.releaseResult(a.request.calls[0], *a.checkedResult)
 }

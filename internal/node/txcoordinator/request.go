@@ -154,12 +154,14 @@ func (r *request) scheduleAttempt(firstParts []int) {
 // acknowledgeCalls gives result to the calls that wait. All but the first call of an execution see it as a replay.
 func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
 	calls, needsInspection := r.calls, r.needsInspection(&result)
-	r.calls = nil
-	for _, call := range calls {
-		result.Replayed = result.Replayed || r.isAnswered && result.Status != command.StatusRequestIDReused
-		r.isAnswered = true
-		r.confirmResult(call, checkedResult{result, epoch}, needsInspection)
+	if len(calls) == 0 {
+		return
 	}
+	if r.isAnswered {
+		markReplayed(&result)
+	}
+	r.calls, r.isAnswered = nil, true
+	r.confirmResult(calls, checkedResult{result, epoch}, needsInspection)
 }
 
 // endRequest fails the remaining calls with code, and starts the next wide request.

@@ -18,7 +18,7 @@ const (
 	// KindStep asks the leader of Shard to append Step.
 	KindStep Kind = iota + 1
 	// KindPoll asks the leader of Shard for the vote of a prepare that it may have received. Unlike a repeated prepare, it
-	// cannot turn a rejection into a vote.
+	// cannot turn a rejection into a vote. For an inspect step it saves the keys. A leader that lacks the step refuses.
 	KindPoll
 	// KindResult has the Status of a committed step of Shard.
 	KindResult

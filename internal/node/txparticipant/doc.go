@@ -9,6 +9,7 @@
 //
 // Guarantees:
 //   - A result leaves only after its step has committed.
+//   - An entry has one step, or at most targetEntrySize bytes of them.
 //   - The home appends no prepare after the decide of its attempt.
 //   - The keys of a read have no intent whose vote may have been sent, from the start of its lookup to the end.
 //   - No wait is circular. A waiter asks the younger holders to abort, and a read withholds only the votes of attempts that

@@ -55,8 +55,9 @@ type Participant struct {
 	contended, recording shardList
 	// contentionCheckAt and recordCheckAt are when those two lists are next visited.
 	contentionCheckAt, recordCheckAt env.Instant
-	// claims is the scratch space of grantWaiters.
-	claims map[string]claim
+	// claims is the scratch space of grantWaiters, and encodedStep that of measureStep.
+	claims      map[string]claim
+	encodedStep []byte
 	// freeRequests and freeQueues are reused, the latest first, because those are still in the processor's cache.
 	freeRequests []*request
 	freeQueues   [][]*request
@@ -107,7 +108,7 @@ func (p *Participant) allocateRequest() *request {
 func (p *Participant) recycleEntry(requests []*request) {
 	for _, r := range requests {
 		if !r.isListed && len(p.freeRequests) < maxFreeCount {
-			r.step.Prepare.Part = nil
+			r.step.Prepare.Part, r.step.Inspection = nil, nil
 			p.freeRequests = append(p.freeRequests, r)
 		}
 	}

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// targetEntrySize is the size after which a further step begins another entry.
+	// targetEntrySize bounds the encoded steps of an entry with the parts that they write. A larger step has its own entry.
 	targetEntrySize = 128 << 10
-	// stepSizeEstimate is the size of a typical step without its part.
-	stepSizeEstimate = 48
 	// minLargePartSize is the size from which a part also counts for the entry that writes it.
 	minLargePartSize = 4 << 10
 	// maxForgetCount bounds the forgets of one round.
@@ -103,37 +101,48 @@ func (s *Shard) proposeQueue() {
 			s.refuseRequest(r, code)
 			continue
 		}
-		partSize := s.measureWrittenPart(&r.step)
-		if r.write != nil || size+writtenSize+partSize+len(r.step.Prepare.Part) > targetEntrySize {
+		stepSize, partSize := s.participant.measureStep(r), len(s.findWrittenPart(&r.step))
+		if r.write != nil || size+writtenSize+stepSize+partSize > targetEntrySize {
 			s.proposeEntry(slices.Clip(batch), size)
 			batch, size, writtenSize = batch[len(batch):], 0, 0
 		}
 		if r.write != nil {
 			r.write.Propose()
 		} else {
-			batch, size, writtenSize = append(batch, r), size+stepSizeEstimate+len(r.step.Prepare.Part), writtenSize+partSize
+			batch, size, writtenSize = append(batch, r), size+stepSize, writtenSize+partSize
 		}
 	}
 	s.proposeEntry(batch, size)
 }
 
-// measureWrittenPart returns the size of the part that step commits, or zero if no part is large. An entry applies as one batch.
-func (s *Shard) measureWrittenPart(step *transaction.Step) int {
-	if s.hasLargeIntent && step.Outcome == transaction.OutcomeCommit {
-		if intent := s.table.FindIntent(step.Attempt); intent != nil {
-			return len(intent.Part)
-		}
+// measureStep returns the encoded size of the step of r, which is zero for a write.
+func (p *Participant) measureStep(r *request) int {
+	if r.write != nil {
+		return 0
 	}
-	return 0
+	p.encodedStep = r.step.AppendTo(p.encodedStep[:0])
+	return len(p.encodedStep)
 }
 
+// findWrittenPart returns the part that step commits, or nil if no part is large. An entry applies as one batch.
+func (s *Shard) findWrittenPart(step *transaction.Step) []byte {
+	if s.hasLargeIntent && step.Outcome == transaction.OutcomeCommit {
+		if intent := s.table.FindIntent(step.Attempt); intent != nil {
+			return intent.Part
+		}
+	}
+	return nil
+}
+
+// proposeEntry takes the encoded size of the steps of requests.
 func (s *Shard) proposeEntry(requests []*request, size int) {
 	if len(requests) == 0 {
 		return
 	}
-	entry := make([]byte, 0, size)
+	entry := make([]byte, 0, command.StepsHeaderSize+size)
 	for _, r := range requests {
 		entry = transaction.AppendStep(entry, &r.step)
+		command.MarkLargePart(entry, s.findWrittenPart(&r.step))
 	}
 	s.proposedEntries = append(s.proposedEntries, requests)
 	s.leadership.ProposeSteps(entry)

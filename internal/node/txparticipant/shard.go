@@ -19,7 +19,7 @@ type Shard struct {
 	// table has the records after the last entry whose results have arrived. It is nil until it is loaded.
 	table *transaction.Table
 	loadState
-	// prepares indexes the requests with isPending. It is nil unless an abort, a fence or a poll has arrived since checkRecords.
+	// prepares indexes the requests with isPending. It is nil unless an abort, a fence, an inspect step or a poll has arrived since checkRecords.
 	prepares map[transaction.AttemptID]*request
 	// highestPriority is that of the youngest intent that the leadership has had.
 	highestPriority transaction.Priority
@@ -46,7 +46,7 @@ type request struct {
 	// write is nil for a step.
 	write  Write
 	isWide bool
-	// isPending is set for a prepare that is neither answered nor canceled.
+	// isPending is set for a prepare or an inspect step that is neither answered nor canceled.
 	isPending, isCanceled bool
 	// isListed is set once the request has been in Shard.waiters, Shard.withheld or a wait, which may still refer to it.
 	isListed bool
@@ -111,7 +111,10 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 		r.step, r.requester, r.isWide = *step, from, message.IsWide
 		s.acceptPrepare(r)
 		return
-	case step.Kind != transaction.StepInspect && step.Outcome != transaction.OutcomeCommit:
+	case step.Kind == transaction.StepInspect:
+		s.acceptInspection(from, step)
+		return
+	case step.Outcome != transaction.OutcomeCommit:
 		pending := s.findPrepare(step.Attempt)
 		if pending != nil {
 			s.cancelPrepare(pending)
@@ -146,7 +149,17 @@ func (s *Shard) acceptPrepare(r *request) {
 	}
 }
 
-// findPrepare returns a pending prepare of attempt, or nil.
+// acceptInspection ignores the repetition of a pending step, which has all keys of its part.
+func (s *Shard) acceptInspection(from base.NodeID, step *transaction.Step) {
+	if s.findPrepare(step.Attempt) != nil {
+		return
+	}
+	r := s.participant.allocateRequest()
+	r.step, r.requester, r.isPending, s.prepares[step.Attempt] = *step, from, true, r
+	s.queueRequest(r)
+}
+
+// findPrepare returns a pending prepare or inspect step of attempt, or nil.
 func (s *Shard) findPrepare(attempt transaction.AttemptID) *request {
 	if s.prepares == nil {
 		s.prepares = map[transaction.AttemptID]*request{}

@@ -83,7 +83,7 @@ func (s *Shard) QueueWrite(write Write) { s.addWriteWaiter(write) }
 func (s *Shard) QueueExpiration(write Write) {
 	w := s.addWriteWaiter(write)
 	for _, r := range slices.Backward(slices.Concat(slices.Concat(s.proposedEntries...), s.queue)) {
-		if r.isPending {
+		if r.isPending && r.step.Kind == transaction.StepPrepare {
 			w.predecessor, r.isListed = r, true
 			return
 		}

@@ -31,9 +31,13 @@ type batch[Waiter any] struct {
 	callbacks []func()
 }
 
-func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] {
+func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] { return r.getBatchFor(0) }
+
+// getBatchFor returns the batch for about size bytes. Above maxBatchSize it is a new one, so that a log can store each entry that
+// another log holds.
+func (r *Buffer[Waiter]) getBatchFor(size int) *batch[Waiter] {
 	count := len(r.waiting)
-	if count > 0 && (len(r.waiting[count-1].payload) < maxBatchSize || r.isAtomic) {
+	if count > 0 && (len(r.waiting[count-1].payload) < maxBatchSize && size <= maxBatchSize || r.isAtomic) {
 		return r.waiting[count-1]
 	}
 	if len(r.spares) == 0 {
@@ -63,11 +67,11 @@ func (r *Buffer[Waiter]) SaveHardState(shard base.ShardID, id base.ReplicaID, st
 // SaveEntries logs entries, which replace those of shard after previous.
 func (r *Buffer[Waiter]) SaveEntries(shard base.ShardID, previous raft.EntryID, entries []raft.Entry) {
 	for len(entries) > 0 {
-		count := 0
-		for size := 0; count < len(entries) && size < maxEntriesRecordSize; count++ {
+		count, size := 1, len(entries[0].Data)
+		for ; count < len(entries) && size+len(entries[count].Data) <= maxEntriesRecordSize; count++ {
 			size += len(entries[count].Data)
 		}
-		b := r.getOpenBatch()
+		b := r.getBatchFor(size)
 		b.payload = appendEntriesRecord(b.payload, shard, previous, entries[:count])
 		previous, entries = entries[count-1].GetID(), entries[count:]
 	}

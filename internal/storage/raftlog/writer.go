@@ -13,7 +13,7 @@ import (
 const (
 	// maxBatchSize is the payload size after which records go to the next batch.
 	maxBatchSize = 8 << 20
-	// maxEntriesRecordSize is the entry data size after which entries go to the next record.
+	// maxEntriesRecordSize bounds the entry data of a record with several entries.
 	maxEntriesRecordSize = 4 << 20
 	// maxReusedPayloadSize bounds the buffer that is kept between batches. It covers a full batch.
 	maxReusedPayloadSize = maxBatchSize + maxEntriesRecordSize
@@ -91,7 +91,7 @@ func (w *Writer[Waiter]) AddWaiter(waiter Waiter, deadline env.Instant) {
 // in AddWaiter.
 func (w *Writer[Waiter]) DrainBuffer(source *Buffer[Waiter], deadline env.Instant) {
 	for _, drained := range source.waiting {
-		b := w.getOpenBatch()
+		b := w.getBatchFor(len(drained.payload))
 		b.payload = append(b.payload, drained.payload[batchHeaderSize:]...)
 		b.waiters = append(b.waiters, drained.waiters...)
 		if len(drained.waiters) > 0 {

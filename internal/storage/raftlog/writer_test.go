@@ -123,3 +123,20 @@ func TestFailedWriteReleasesNothing(t *testing.T) {
 	require.Empty(t, f.events)
 	require.Zero(t, f.GetDurableSequence())
 }
+
+// A log of version.V5 can have an entry that nearly fills a batch.
+func TestLargestEntryIsStoredAfterOtherRecords(t *testing.T) {
+	f, source, previous := newWriterFixture(t), &Buffer[string]{}, raft.EntryID{Index: 1, Term: 1}
+	entries := makeEntries(1, 1, 2)
+	entries[0].Data, entries[1].Data = make([]byte, 1<<20), make([]byte, wal.MaxPayloadSize-4<<10)
+	f.SaveEntries(0, previous, entries[:1])
+	source.SaveEntries(1, previous, entries)
+	f.DrainBuffer(source, 0)
+	f.SaveEntries(0, previous, entries[:1])
+	source.SaveEntries(2, entries[0].GetID(), entries[1:])
+	f.DrainBuffer(source, 0)
+	f.CallAfterSync(f.makeCallback("done"))
+	f.writeDueBatches()
+	require.NoError(t, f.environment.StopCause)
+	require.Equal(t, []string{"done"}, f.events)
+}

@@ -130,3 +130,65 @@ func TestLargePartsEndInSeparateEntries(t *testing.T) {
 		resolves.release()
 	})
 }
+
+// makeLargeKeyRequest returns a transaction whose keys in shard have about 3 MiB.
+func (f *fixture) makeLargeKeyRequest(shard base.ShardID) command.Request {
+	writes := []command.Write{f.makeAddition(f.home, 1)}
+	for number := range 3000 {
+		writes = append(writes, command.Write{Key: fmt.Appendf(f.GetKeyPrefix(shard), "%01000d", number), Delete: true})
+	}
+	return f.makeRequest(command.Command{Writes: writes})
+}
+
+// An inspect step has all keys of its part, and those of different requests arrive in one round.
+func TestLargeInspectionsHaveSeparateEntries(t *testing.T) {
+	runScheduleWithOptions(t, sim.Options{Seed: 1, ShardCount: 6, CheckpointSize: 64 << 20}, func(f *fixture) {
+		requests := []command.Request{f.makeLargeKeyRequest(f.other), f.makeLargeKeyRequest(f.other), f.makeLargeKeyRequest(f.other)}
+		for _, request := range requests {
+			f.requireApplied(f.startCall(request))
+		}
+		f.waitUntilForgotten()
+		inspections := f.dropSteps(f.other, transaction.StepInspect)
+		var replays []*call
+		for _, request := range requests {
+			replays = append(replays, f.startCall(request))
+		}
+		f.WaitUntil("the inspect steps", time.Second, func() bool { return len(inspections.dropped) == len(requests) })
+		group, frame := f.FindLeader(f.other).GetGroup(f.other), *inspections.dropped[0]
+		for _, inspection := range inspections.dropped[1:] {
+			frame.encoded = slices.Concat(frame.encoded, inspection.encoded)
+		}
+		previousIndex := group.GetLastID().Index
+		f.deliverItem(&frame)
+		f.WaitUntil("an entry", time.Second, func() bool { return group.GetLastID().Index > previousIndex })
+		require.EqualValues(t, len(requests), group.GetLastID().Index-previousIndex)
+		for _, replay := range replays {
+			f.requireApplied(replay)
+		}
+	})
+}
+
+// The calls wait for the home's entry, and then for that of the other shard. A lost step must still be repeated.
+func TestDelayedReplaysSendKeysOnce(t *testing.T) {
+	runScheduleWithOptions(t, sim.Options{Seed: 1, ShardCount: 6, CheckpointSize: 64 << 20}, func(f *fixture) {
+		request, sentCount := f.makeLargeKeyRequest(f.other), 0
+		f.requireApplied(f.startCall(request))
+		f.waitUntilForgotten()
+		f.dropItems(func(i *item) bool {
+			if i.message == nil || i.message.Step.Inspection == nil {
+				return false
+			}
+			sentCount++
+			return sentCount == 1
+		})
+		blocked := f.blockLog(f.other, func() bool { return sentCount > 1 })
+		replays := []*call{f.startCall(request), f.startCall(request), f.startCall(request)}
+		f.RunFor(2 * time.Second)
+		blocked.release()
+		for _, replay := range replays {
+			f.requireApplied(replay)
+			require.True(t, replay.response.Result.Replayed)
+		}
+		require.Equal(t, 2, sentCount)
+	})
+}
