@@ -70,6 +70,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Leases across a controller failover](design/lease-failover.md)
 - [Lowering async_after](design/lease-release.md)
 - [Prefixes, revocation and the access log](design/least-privilege.md)
+- [How revoked names reach every process](design/revocation-exchange.md)
 - [Which open bugs are limits](design/limits.md)
 - [Deferring recovery markers](design/marker-deferral.md)
 - [A ledger of missing writes](design/missing-writes.md)

@@ -4,10 +4,11 @@ import (
 	"path/filepath"
 
 	"github.com/puvela/twinkv/internal/core/tomltable"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 // ArbiterName names the arbiter's process, certificate and default data directory.
-const ArbiterName = "arbiter"
+const ArbiterName = topology.ArbiterName
 
 const (
 	defaultArbiterGRPCPort = 7420

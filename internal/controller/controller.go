@@ -63,6 +63,7 @@ type Controller struct {
 	pathProber      *pathcheck.Prober
 	// adminRequestIDs has the latest admin request of each storage node.
 	adminRequestIDs map[base.NodeID]uint64
+	revocation      revocationState
 }
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
@@ -70,6 +71,7 @@ func New(environment env.Environment, directory disk.FS, options Options) (*Cont
 	c := &Controller{
 		environment: environment, options: options, lastTickAt: environment.GetInstant().Add(-timing.TickInterval),
 		siteProber: siteProber{heardAt: map[base.NodeID]env.Instant{}}, adminRequestIDs: map[base.NodeID]uint64{},
+		revocation: revocationState{sentAt: map[base.NodeID]env.Instant{}},
 	}
 	c.drift = drift.NewMonitor(drift.File{
 		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
@@ -123,6 +125,12 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if c.handleConflictingPromotion(header, &envelope) || !c.checkSenderBinary(header, &envelope) {
 		return nil
 	}
+	if !c.replica.IsForeign(header) {
+		c.exchangeRevokedNames(header, &envelope)
+	}
+	if len(envelope.RevokedNames) > 0 {
+		return nil
+	}
 	if envelope.Peer != nil {
 		return c.replica.ReceivePeerMessage(header, envelope.Peer)
 	}
@@ -140,11 +148,10 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	if envelope.AdminRequest.GetRequest().MessageIs(&twinkvv1.RecoverControllersRequest{}) && !c.isLeading() {
 		return c.receiveRecoveryRequest(header, envelope.AdminRequest)
 	}
-	followedVersion := envelope.Report.GetFollowedTopologyVersion()
-	if followedVersion != 0 {
+	if envelope.Report.GetFollowedTopologyVersion() != 0 {
 		c.replica.ObserveLedGeneration(header.Generation)
 	}
-	if node := c.replica.ObserveNodeFrame(header, max(envelope.Report.GetTopologyVersion(), followedVersion)); node != nil {
+	if node := c.replica.ObserveNodeFrame(header, envelope.Report); node != nil {
 		c.receiveFromNode(node, header, &envelope)
 	}
 	return nil
@@ -193,6 +200,10 @@ func (c *Controller) receiveAdminRequest(from base.NodeID, message *controlpb.Ad
 	isHistory := message.Request.MessageIs(&twinkvv1.GetHistoryRequest{})
 	switch {
 	case isHistory && (c.isLeading() || message.AllowStale):
+		if err := controlpb.CheckCaller(message.CertificateName, c.GetRevokedNames()); err != nil {
+			c.replica.SendEnvelope(from, controlpb.MakeAdminResponse(message.Id, nil, err))
+			return
+		}
 		state := c.replica.GetState()
 		history := &twinkvv1.GetHistoryResponse{
 			Events: state.Stored.Audit, Stale: !c.isLeading() || state.IsFenced(),

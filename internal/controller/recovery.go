@@ -126,7 +126,7 @@ func (g *groupRecovery) advance(now env.Instant, fileNodes []topology.Node, chec
 		err = g.createGroup(sources, checkMembership)
 	}
 	if err != nil && !errors.Is(err, reconstruction.ErrHasLeader) {
-		g.sendRefusal(status.Error(codes.FailedPrecondition, err.Error()))
+		g.sendRefusal(status.Error(codes.FailedPrecondition, status.Convert(err).Message()))
 	}
 	return true
 }
@@ -142,6 +142,9 @@ func (g *groupRecovery) createGroup(sources *reconstruction.Sources, checkMember
 	}
 	if err := checkMembership(sources.Topology); err != nil {
 		g.environment.Stop(err)
+		return err
+	}
+	if err := controlpb.CheckCaller(g.request.CertificateName, sources.CollectRevokedNames()); err != nil {
 		return err
 	}
 	stored, err := sources.BuildState(g.request.Actor, g.environment.GetWallTime())

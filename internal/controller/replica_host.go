@@ -17,7 +17,7 @@ func (h replicaHost) BeginLeadership(now env.Instant, leadership *consensus.Lead
 	c.leader = leader.New(now, c.replica.GetState(), leadership, leadership, leader.Options{
 		Self: c.options.Self, ClusterName: c.options.ClusterName, Environment: c.environment, Logger: c.options.Logger,
 		SendEnvelope: c.replica.SendEnvelope, CallArbiter: c.options.CallArbiter,
-		Paths: c.pathProber, Drift: c.drift, ProcessAlarms: &c.alarms,
+		Paths: c.pathProber, Drift: c.drift, ProcessAlarms: &c.alarms, LearnedRevokedNames: &c.revocation.learnedNames,
 	})
 }
 

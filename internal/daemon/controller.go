@@ -30,7 +30,7 @@ func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, s
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}
-	p.followRevocations(machineLoop, machine.GetSettings)
+	p.followRevocations(machineLoop, machine.GetRevokedNames)
 	stopMonitoring, err := p.startMonitoring(func() bool { return probeMachine(machineLoop, machine.HasLeader) }, machineLoop.Stop)
 	if err != nil {
 		return err

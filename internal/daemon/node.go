@@ -86,7 +86,6 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		machineLoop.WaitForTasks()
 		return context.Cause(machineLoop.GetContext())
 	}
-	p.Credentials.RevokeNames(machine.GetAgent().GetSettings().RevokedNames.List())
 	p.Credentials.DelayClients(machine.IsServing, revocationUpdateTimeout)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()

@@ -17,17 +17,17 @@ const (
 	revocationUpdateTimeout = timing.ControllerAbsentAfter + timing.FailoverInterval*3/4
 )
 
-// followRevocations passes the revoked names of a controller's settings to the credentials, until machineLoop stops. It must
+// followRevocations passes the revoked names of a controller to the credentials, until machineLoop stops. It must
 // precede the run of that loop, and the start of the listeners for clients.
-func (p *Process) followRevocations(machineLoop *loop.Loop, getSettings func() topology.Settings) {
+func (p *Process) followRevocations(machineLoop *loop.Loop, getNames func() topology.NameList) {
 	if p.Credentials == nil {
 		return
 	}
-	known := getSettings().RevokedNames
+	known := getNames()
 	p.Credentials.RevokeNames(known.List())
 	go func() {
 		for ticks := time.Tick(revocationPollInterval); ; <-ticks {
-			names, err := loop.Await(context.Background(), machineLoop, func(done func(topology.NameList)) { done(getSettings().RevokedNames) })
+			names, err := loop.Await(context.Background(), machineLoop, func(done func(topology.NameList)) { done(getNames()) })
 			if err != nil {
 				return
 			}

@@ -81,6 +81,7 @@ func (n *Node) updateServing() {
 	n.peers.detector.SetStartInstant(n.openedAt)
 	isChecked := n.IsDiskVerified() || n.now.Sub(n.openedAt) > timing.DiskCheckTimeout ||
 		!slices.ContainsFunc(n.peers.sorted, isUnchecked)
+	n.published.isRemoved.Store(n.removedIn != 0 && n.removedIn >= n.identity.Generation)
 	isMember := n.isAdmitted && n.removedIn != n.identity.Generation
 	isServing := isMember && !n.savedIdentity.Fenced && !n.isRetired && (n.isServing || isChecked)
 	if isServing == n.isServing {

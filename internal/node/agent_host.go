@@ -115,9 +115,6 @@ func (n *Node) setTopology(current *topology.Topology) {
 }
 
 func (n *Node) setSettings(settings topology.Settings) {
-	if n.options.RevokeNames != nil {
-		n.options.RevokeNames(settings.RevokedNames.List())
-	}
 	n.settings = settings
 	n.published.settings.Store(&settings)
 	n.partition.SetSettings(settings)

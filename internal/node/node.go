@@ -90,6 +90,7 @@ type Node struct {
 		topology  atomic.Pointer[topology.Topology]
 		settings  atomic.Pointer[topology.Settings]
 		isServing atomic.Bool
+		isRemoved atomic.Bool
 	}
 }
 
@@ -248,6 +249,9 @@ func (n *Node) GetSettings() topology.Settings { return *n.published.settings.Lo
 
 // IsServing reports whether the node is admitted and not fenced. It is safe on any goroutine.
 func (n *Node) IsServing() bool { return n.published.isServing.Load() }
+
+// IsRemoved reports whether the node has learned of its removal, or of its store's retirement. It is safe on any goroutine.
+func (n *Node) IsRemoved() bool { return n.published.isRemoved.Load() }
 
 // Close releases the node's resources, except the kv.Engine. No task may be running.
 func (n *Node) Close() error {

@@ -18,6 +18,8 @@ const (
 	codeRequestTimeout   client.Code = "request_timeout"
 )
 
+var errRemoved = newRefusal(client.CodeUnavailable, "the node was removed from the cluster; use another node")
+
 var errNotAdmitted = newRefusal(client.CodeUnavailable, "the node has not been admitted to the cluster yet")
 
 // statusesByCode maps each code to its HTTP and gRPC status.

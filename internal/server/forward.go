@@ -55,8 +55,12 @@ func (f *forwarder) updateTopology() bool {
 	return f.router.GetTopology() != nil
 }
 
-// getClient fails until the node has been admitted.
+// getClient fails until the node has been admitted, and after its removal. Other nodes trust a forwarded request, and
+// `cert revoke` does not wait for a removed node.
 func (f *forwarder) getClient(requireBothSites bool) (*client.Client, error) {
+	if f.backend.IsRemoved() {
+		return nil, errRemoved
+	}
 	if !f.updateTopology() {
 		return nil, errNotAdmitted
 	}

@@ -42,6 +42,8 @@ type Backend interface {
 	GetStatus(context.Context) (*twinkvv1.Status, error)
 	// IsServing reports whether the node is admitted and not fenced.
 	IsServing() bool
+	// IsRemoved reports whether the node knows that it is no longer a member.
+	IsRemoved() bool
 	// IsReady reports whether the node accepts requests and knows of a serving shard.
 	IsReady() bool
 	// HasAvailableShard reports whether it reaches one of its own shards.

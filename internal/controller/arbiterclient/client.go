@@ -39,6 +39,8 @@ type session struct {
 	// reply arrived at repliedAt, and answers the request that was sent at answeredSentAt.
 	reply                     mode.ArbiterReply
 	repliedAt, answeredSentAt env.Instant
+	// furtherNames are the revoked names of that reply which the settings then lacked.
+	furtherNames []string
 	// lastError is the result of the last failed call.
 	lastError error
 }
@@ -61,6 +63,11 @@ func NewClient(state *metadata.State, environment env.Environment, call Caller, 
 
 // GetReply returns the last reply of the arbiter of the settings, or the zero value.
 func (c *Client) GetReply(now env.Instant) mode.ArbiterReply { return c.getSession(now).reply }
+
+// ListFurtherRevokedNames returns those that the arbiter has stored, and that the settings lacked at its last reply.
+func (c *Client) ListFurtherRevokedNames(now env.Instant) []string {
+	return c.getSession(now).furtherNames
+}
 
 // getSession returns the session with the arbiter of the settings. Its address is empty without one.
 func (c *Client) getSession(now env.Instant) *session {
@@ -106,7 +113,7 @@ func (c *Client) Poll(now env.Instant, preparedID base.StateID) {
 		if state.Generation == generation {
 			session.reply.StateID, session.reply.IsFenced = base.StateID(state.StateId), state.Fenced
 		}
-		session.lastError = errNoArbiterReply
+		session.lastError, session.furtherNames = errNoArbiterReply, c.state.Settings.RevokedNames.ListMissing(state.RevokedNames)
 		c.onReply()
 	})
 }

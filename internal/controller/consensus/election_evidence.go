@@ -16,7 +16,8 @@ import (
 
 // IsAheadOf reports whether a storage node knows a change that state lacks.
 func (e NodeEvidence) IsAheadOf(state *metadata.State) bool {
-	return e.StateID > state.Mode.ActiveID || e.TopologyVersion > state.Topology.Version
+	return e.StateID > state.Mode.ActiveID || e.TopologyVersion > state.Topology.Version ||
+		e.SettingsVersion > state.Stored.SettingsVersion || e.CopyVersion > state.Stored.CopyVersion
 }
 
 // mayElect reports whether this replica may start or grant a pre-vote for a log that ends at last.
@@ -30,7 +31,8 @@ func (r *Replica) mayElect(last raft.EntryID) bool {
 	lacksState := r.lacksReportedState()
 	if lacksState && !r.hasLoggedLack {
 		r.logger.Warn("storage nodes know a later state than this controller's log; waiting for a controller that has it",
-			"node_state_id", r.nodeEvidence.StateID, "node_topology_version", r.nodeEvidence.TopologyVersion)
+			"node_state_id", r.nodeEvidence.StateID, "node_topology_version", r.nodeEvidence.TopologyVersion,
+			"node_settings_version", r.nodeEvidence.SettingsVersion, "node_copy_version", r.nodeEvidence.CopyVersion)
 	}
 	r.hasLoggedLack = lacksState
 	return !lacksState

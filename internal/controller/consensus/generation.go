@@ -22,16 +22,16 @@ import (
 type NodeEvidence struct {
 	// RemoteContact is the arrival of the last frame from a storage node of the other site.
 	RemoteContact env.Instant
-	// StateID and TopologyVersion are the highest that any storage node has reported in this generation.
-	StateID         base.StateID
-	TopologyVersion uint64
+	// StateID and the versions are the highest that any storage node has reported in this generation.
+	StateID                                       base.StateID
+	TopologyVersion, SettingsVersion, CopyVersion uint64
 	// hasFrame is set once a frame of any storage node has arrived.
 	hasFrame bool
 }
 
-// ObserveNodeFrame records a frame of the cluster from any process but a controller. topologyVersion is zero unless
-// the frame is a report. It returns the sender, or nil if that is not a storage node of the applied state.
-func (r *Replica) ObserveNodeFrame(header *wire.Header, topologyVersion uint64) *topology.Node {
+// ObserveNodeFrame records a frame of the cluster from any process but a controller. report is nil unless
+// the frame is one. It returns the sender, or nil if that is not a storage node of the applied state.
+func (r *Replica) ObserveNodeFrame(header *wire.Header, report *controlpb.Report) *topology.Node {
 	if r.state == nil {
 		return nil
 	}
@@ -46,7 +46,9 @@ func (r *Replica) ObserveNodeFrame(header *wire.Header, topologyVersion uint64) 
 	}
 	if header.Generation == r.state.Topology.Generation {
 		r.nodeEvidence.StateID = max(r.nodeEvidence.StateID, header.StateID)
-		r.nodeEvidence.TopologyVersion = max(r.nodeEvidence.TopologyVersion, topologyVersion)
+		r.nodeEvidence.TopologyVersion = max(r.nodeEvidence.TopologyVersion, report.GetTopologyVersion(), report.GetFollowedTopologyVersion())
+		r.nodeEvidence.SettingsVersion = max(r.nodeEvidence.SettingsVersion, report.GetStoredSettingsVersion())
+		r.nodeEvidence.CopyVersion = max(r.nodeEvidence.CopyVersion, report.GetCopyVersion())
 	}
 	return node
 }

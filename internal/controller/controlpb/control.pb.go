@@ -92,8 +92,10 @@ type Envelope struct {
 	// Both belong to package pathcheck, and need cluster version 5.
 	PathProbe       *PathProbe       `protobuf:"bytes,30,opt,name=path_probe,json=pathProbe,proto3" json:"path_probe,omitempty"`
 	PathCheckResult *PathCheckResult `protobuf:"bytes,31,opt,name=path_check_result,json=pathCheckResult,proto3" json:"path_check_result,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of a controller's settings, for a process that gets no settings or lacks the last ones.
+	RevokedNames  []string `protobuf:"bytes,40,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -210,6 +212,13 @@ func (x *Envelope) GetPathCheckResult() *PathCheckResult {
 	return nil
 }
 
+func (x *Envelope) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
+}
+
 // Report is a storage node's heartbeat, registration and lease request. It reports only durable state.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -257,8 +266,12 @@ type Report struct {
 	Losses *lossespb.Ledger `protobuf:"bytes,232,opt,name=losses,proto3" json:"losses,omitempty"`
 	// The version of the AgentRecord's other_site_set. A binary before cluster version 5 omits it.
 	OtherSetVersion uint64 `protobuf:"varint,233,opt,name=other_set_version,json=otherSetVersion,proto3" json:"other_set_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The MembershipRecord.settings_version that the node has stored in its generation, also after a restart.
+	StoredSettingsVersion uint64 `protobuf:"varint,260,opt,name=stored_settings_version,json=storedSettingsVersion,proto3" json:"stored_settings_version,omitempty"`
+	// All that the process knows. Only one report in timing.RevocationReportInterval has them.
+	RevokedNames  []string `protobuf:"bytes,261,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -485,6 +498,20 @@ func (x *Report) GetOtherSetVersion() uint64 {
 		return x.OtherSetVersion
 	}
 	return 0
+}
+
+func (x *Report) GetStoredSettingsVersion() uint64 {
+	if x != nil {
+		return x.StoredSettingsVersion
+	}
+	return 0
+}
+
+func (x *Report) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
 }
 
 // DirectiveReceipt shows that a report was made after a directive, however long the network has delayed it.
@@ -1852,9 +1879,11 @@ type AdminRequest struct {
 	AllowStale bool       `protobuf:"varint,3,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	Request    *anypb.Any `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	// The term of the only leader that may run this copy of an operation. Binaries of cluster version 3 omit it.
-	Term          *uint64 `protobuf:"varint,5,opt,name=term,proto3,oneof" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Term *uint64 `protobuf:"varint,5,opt,name=term,proto3,oneof" json:"term,omitempty"`
+	// The verified name of the caller's certificate. It is empty without TLS, and in a request of the node itself.
+	CertificateName string `protobuf:"bytes,6,opt,name=certificate_name,json=certificateName,proto3" json:"certificate_name,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -1920,6 +1949,13 @@ func (x *AdminRequest) GetTerm() uint64 {
 		return *x.Term
 	}
 	return 0
+}
+
+func (x *AdminRequest) GetCertificateName() string {
+	if x != nil {
+		return x.CertificateName
+	}
+	return ""
 }
 
 type AdminResponse struct {
@@ -2950,7 +2986,7 @@ var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xc0\x05\n" +
+	"+internal/controller/controlpb/control.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a\x19google/protobuf/any.proto\x1a(internal/controller/controlpb/disk.proto\x1a-internal/controller/controlpb/promotion.proto\x1a)internal/controller/controlpb/state.proto\x1a0internal/controller/losses/lossespb/losses.proto\"\xe5\x05\n" +
 	"\bEnvelope\x12.\n" +
 	"\x06report\x18\x01 \x01(\v2\x16.twinkv.control.ReportR\x06report\x127\n" +
 	"\tdirective\x18\x02 \x01(\v2\x19.twinkv.control.DirectiveR\tdirective\x12A\n" +
@@ -2964,7 +3000,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11promotion_unix_ns\x18\x0f \x01(\x10R\x0fpromotionUnixNs\x128\n" +
 	"\n" +
 	"path_probe\x18\x1e \x01(\v2\x19.twinkv.control.PathProbeR\tpathProbe\x12K\n" +
-	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\"\xa4\t\n" +
+	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\x12#\n" +
+	"\rrevoked_names\x18( \x03(\tR\frevokedNames\"\x83\n" +
+	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
 	"\badmitted\x18\x02 \x01(\bR\badmitted\x12\x1c\n" +
@@ -2999,7 +3037,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\areceipt\x18\xbe\x01 \x01(\v2 .twinkv.control.DirectiveReceiptR\areceipt\x12\"\n" +
 	"\fcopy_version\x18\xe7\x01 \x01(\x04R\vcopyVersion\x12.\n" +
 	"\x06losses\x18\xe8\x01 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12+\n" +
-	"\x11other_set_version\x18\xe9\x01 \x01(\x04R\x0fotherSetVersion\"I\n" +
+	"\x11other_set_version\x18\xe9\x01 \x01(\x04R\x0fotherSetVersion\x127\n" +
+	"\x17stored_settings_version\x18\x84\x02 \x01(\x04R\x15storedSettingsVersion\x12$\n" +
+	"\rrevoked_names\x18\x85\x02 \x03(\tR\frevokedNames\"I\n" +
 	"\x10DirectiveReceipt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fsent_instant\x18\x02 \x01(\x03R\vsentInstant\"\xab\x01\n" +
@@ -3130,14 +3170,15 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\btopology\x18\x01 \x01(\v2\x1e.twinkv.control.TopologyUpdateR\btopology\x12/\n" +
 	"\bsettings\x18\x02 \x01(\v2\x13.twinkv.v1.SettingsR\bsettings\x12+\n" +
 	"\x05event\x18\x03 \x01(\v2\x15.twinkv.v1.AuditEventR\x05event\x12%\n" +
-	"\x0eformer_layouts\x18\x04 \x01(\fR\rformerLayouts\"\xa7\x01\n" +
+	"\x0eformer_layouts\x18\x04 \x01(\fR\rformerLayouts\"\xd2\x01\n" +
 	"\fAdminRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x1f\n" +
 	"\vallow_stale\x18\x03 \x01(\bR\n" +
 	"allowStale\x12.\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.google.protobuf.AnyR\arequest\x12\x17\n" +
-	"\x04term\x18\x05 \x01(\x04H\x00R\x04term\x88\x01\x01B\a\n" +
+	"\x04term\x18\x05 \x01(\x04H\x00R\x04term\x88\x01\x01\x12)\n" +
+	"\x10certificate_name\x18\x06 \x01(\tR\x0fcertificateNameB\a\n" +
 	"\x05_term\"\xb5\x01\n" +
 	"\rAdminResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

@@ -26,6 +26,8 @@ type operation struct {
 	id      uint64
 	actor   string
 	request proto.Message
+	// certificateName is that of controlpb.AdminRequest.
+	certificateName string
 	// acceptsProvisional is set if that node knows AdminResponse.Provisional.
 	acceptsProvisional bool
 	// response is set once the change is proposed.
@@ -62,7 +64,10 @@ func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message 
 		l.sendAdminResponse(from, message.Id, nil, status.Errorf(codes.Unimplemented, "decode the request: %v", err))
 		return
 	}
-	received := &operation{from: from, id: message.Id, actor: message.Actor, request: request, acceptsProvisional: message.Term != nil}
+	received := &operation{
+		from: from, id: message.Id, actor: message.Actor, certificateName: message.CertificateName, request: request,
+		acceptsProvisional: message.Term != nil,
+	}
 	l.receiveRequest(received, message.Term == nil || base.Term(*message.Term) == l.proposer.GetTerm())
 }
 
@@ -70,6 +75,11 @@ func (l *Leader) ReceiveAdminRequest(now env.Instant, from base.NodeID, message 
 func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	isSame := func(known *operation) bool { return known.from == received.from && known.id == received.id }
 	queue := &l.operations
+	isKnown := slices.ContainsFunc(queue.waiting, isSame) || slices.ContainsFunc(queue.finished, isSame)
+	if err := l.checkCaller(received); err != nil && !isKnown {
+		l.sendAdminResponse(received.from, received.id, nil, err)
+		return
+	}
 	if placement, _ := received.request.(*twinkvv1.PlaceShardsRequest); placement.GetListServedEpochs() {
 		response := &twinkvv1.OperationResponse{RecoveryEpochs: l.state.Stored.Promotion.ListServedNumbers()}
 		l.sendAdminResponse(received.from, received.id, response, nil)
@@ -88,7 +98,7 @@ func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 	default:
 		if index := slices.IndexFunc(queue.finished, isSame); index >= 0 {
 			l.answerOperation(queue.finished[index])
-		} else if isForThisTerm && len(queue.waiting) < maxOperationCount && !slices.ContainsFunc(queue.waiting, isSame) {
+		} else if isForThisTerm && len(queue.waiting) < maxOperationCount && !isKnown {
 			queue.waiting, l.isDecisionDue = append(queue.waiting, received), true
 		}
 	}
@@ -105,7 +115,7 @@ func (l *Leader) sendAdminResponse(to base.NodeID, id uint64, response proto.Mes
 func (l *Leader) decideOperation() *controlpb.Change {
 	for queue := &l.operations; len(queue.waiting) > 0; {
 		next := queue.waiting[0]
-		change, detail, err := l.planOperation(next.request, next.actor)
+		change, detail, err := l.planCallerOperation(next)
 		if errors.Is(err, roster.ErrSurveyPending) {
 			return nil
 		}

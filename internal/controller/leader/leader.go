@@ -152,7 +152,9 @@ func (l *Leader) ObserveApplied(now env.Instant) {
 		l.logger.Error(
 			"storage nodes know a later state, so the controllers' disks were rolled back; this leader will not act",
 			"state_id", l.state.Mode.ActiveID, "node_state_id", evidence.StateID,
-			"topology_version", l.state.Topology.Version, "node_topology_version", evidence.TopologyVersion)
+			"topology_version", l.state.Topology.Version, "node_topology_version", evidence.TopologyVersion,
+			"settings_version", l.state.Stored.SettingsVersion, "node_settings_version", evidence.SettingsVersion,
+			"copy_version", l.state.Stored.CopyVersion, "node_copy_version", evidence.CopyVersion)
 		return
 	}
 	if l.readyAt == 0 {
@@ -204,7 +206,7 @@ func (l *Leader) runTimers() {
 // decideChange returns the most urgent change, or nil. Every earlier change has been applied.
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
-		l.decideFence, l.decideMode, l.losses.DecideLosses, l.promotion.DecidePromotionRecord, l.recoveries.DecideImports,
+		l.decideFence, l.decideMode, l.decideRevocations, l.losses.DecideLosses, l.promotion.DecidePromotionRecord, l.recoveries.DecideImports,
 		l.decideOperation, l.roster.DecideFencedMembership, l.gate.DecideAdmissions,
 		l.roster.DecidePendingRemovals, l.roster.DecideRelocations, l.roster.DecideRemovedStates, l.gate.DecideRetirements,
 		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) },

@@ -78,7 +78,7 @@ func startTestTerm(t *testing.T) *testTerm {
 	}
 	logger, alarms := slog.New(slog.DiscardHandler), &alarm.Set{}
 	f.leader = New(f.environment.Now, f.state, f, f, Options{
-		Self: f.state.Topology.Nodes[0], Environment: f.environment, Logger: logger, ProcessAlarms: alarms,
+		Self: f.state.Topology.Nodes[0], Environment: f.environment, Logger: logger, ProcessAlarms: alarms, LearnedRevokedNames: new(topology.NameList),
 		Drift:        drift.NewMonitor(drift.File{}, version.GetSupported(), alarms, logger),
 		SendEnvelope: func(to base.NodeID, envelope *controlpb.Envelope) { f.lastSent[to] = envelope },
 	})
@@ -153,7 +153,7 @@ func TestFenceStopsAdmissionsAndOperations(t *testing.T) {
 }
 
 func TestLeaderBehindNodesIsNotReady(t *testing.T) {
-	for _, evidence := range []consensus.NodeEvidence{{StateID: base.InitialStateID + 1}, {TopologyVersion: 2}} {
+	for _, evidence := range []consensus.NodeEvidence{{StateID: base.InitialStateID + 1}, {TopologyVersion: 2}, {SettingsVersion: 2}, {CopyVersion: 1}} {
 		f := startTestTerm(t)
 		f.evidence = evidence
 		require.False(t, f.leader.IsReady(), "evidence=%+v", evidence)

@@ -58,4 +58,6 @@ type Options struct {
 	// Drift and ProcessAlarms hold what this process would report to another leader. A Leader only reads them.
 	Drift         *drift.Monitor
 	ProcessAlarms *alarm.Set
+	// LearnedRevokedNames are those that other processes have sent to this one. A Leader only reads them.
+	LearnedRevokedNames *topology.NameList
 }

@@ -25,7 +25,7 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	next := proto.CloneOf(l.state.Stored.Settings)
 	proto.Merge(next, update)
 	var err error
-	if next.RevokedNames, err = addRevokedNames(l.state.Stored.Settings.RevokedNames, update.GetRevokedNames(), l.state.Topology); err != nil {
+	if next.RevokedNames, err = addRevokedNames(&l.state.Settings, update.GetRevokedNames(), l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
 	if err := checkFeedUpdate(update, l.state.Topology); err != nil {
@@ -60,21 +60,21 @@ const (
 	maxRevokedNameLength = 64
 )
 
-// addRevokedNames returns revoked, followed by those of added that it lacks.
-func addRevokedNames(revoked, added []string, current *topology.Topology) ([]string, error) {
-	revoked = slices.Clone(revoked)
+// addRevokedNames returns those of settings, followed by those of added that they lack.
+func addRevokedNames(settings *topology.Settings, added []string, current *topology.Topology) ([]string, error) {
+	revoked := settings.RevokedNames.List()
 	for _, name := range added {
 		if err := version.CheckFeature("a revocation", current.ClusterVersion, version.V5); err != nil {
 			return nil, err
 		}
-		isMember := func(node topology.Node) bool { return node.Name == name && node.State != topology.NodeRemoved }
 		switch {
 		case name == "" || utf8.RuneCountInString(name) > maxRevokedNameLength || strings.ContainsFunc(name, unicode.IsControl):
 			return nil, fmt.Errorf("name=%.80q, expected 1 to %d printable characters", name, maxRevokedNameLength)
-		case slices.ContainsFunc(current.Nodes, isMember):
-			return nil, fmt.Errorf("name=%q is a member of the cluster; run `twinkv node remove` first", name)
 		case slices.Contains(revoked, name):
-		case len(revoked) == maxRevokedNameCount:
+		case current.IsNameInUse(name, settings):
+			return nil, fmt.Errorf("name=%q is a member of the cluster; first run `twinkv node remove`, or for the arbiter "+
+				"`twinkv settings set --arbiter-address none`", name)
+		case len(revoked) >= maxRevokedNameCount:
 			return nil, fmt.Errorf("the cluster has %d revoked names, which is the limit; replace the authority instead", len(revoked))
 		default:
 			revoked = append(revoked, name)

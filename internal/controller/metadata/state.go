@@ -182,7 +182,7 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		s.FindRecord(base.StoreID(witness.Store).GetNode()).Witness = witness
 	}
 	if change.Settings != nil {
-		// Nodes expose rolled-back controllers by the topology version, and a promotion may rely on these two settings.
+		// Nodes of cluster version 5 expose rolled-back controllers only by the topology version, and a promotion may rely on these.
 		next := controlpb.DecodeSettings(change.Settings)
 		if next.AsyncPolicy != s.Settings.AsyncPolicy || next.ArbiterAddress != s.Settings.ArbiterAddress {
 			delta.changesNodes = true

@@ -64,6 +64,14 @@ func SelectSources(round *statequery.Round) (*Sources, error) {
 	return s, errors.Join(tableError, layoutsError)
 }
 
+// CollectRevokedNames returns those of all answers.
+func (s *Sources) CollectRevokedNames() (names topology.NameList) {
+	for _, answer := range s.round.ListAnswers() {
+		names = names.AddNames(answer.Details.GetMembership().GetSettings().GetRevokedNames())
+	}
+	return names
+}
+
 // hasAnswered reports whether the current store of a storage node has answered.
 func (s *Sources) hasAnswered(id base.NodeID) bool {
 	node := s.Topology.FindNode(id)

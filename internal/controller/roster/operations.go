@@ -47,6 +47,9 @@ func (r *Roster) AddNode(spec *twinkvv1.NodeSpec, siteName string) (*controlpb.C
 	if err := validateSpec(spec); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
+	if r.State.Settings.RevokedNames.Contains(spec.Name) {
+		return nil, "", status.Errorf(codes.InvalidArgument, "name=%q is revoked permanently; give the node another name", spec.Name)
+	}
 	siteNames := r.State.Topology.SiteNames
 	if index := slices.Index(siteNames[:], siteName); index >= 0 {
 		spec.Site = uint32(index)

@@ -36,6 +36,10 @@ const (
 	// after StateQueryInterval, and leaves the election the rest of AdminOperationTimeout.
 	ControllerRecoveryTimeout = 2 * FailoverInterval
 	StateQueryInterval        = FailoverInterval
+	// RevocationResendInterval is the period at which a controller repeats the revoked names to a process without its settings.
+	RevocationResendInterval = FailoverInterval / 2
+	// RevocationReportInterval is the period at which a storage node reports the revoked names that it knows.
+	RevocationReportInterval = 2 * FailoverInterval
 	// PeerEvidenceTimeout is how long the answers of its peers count for a node that has paused or restarted.
 	PeerEvidenceTimeout = FailoverInterval
 	// BootstrapRetryTimeout is how long a new group may fail to start an election before it is created again.

@@ -1,9 +1,6 @@
 package topology
 
-import (
-	"strings"
-	"time"
-)
+import "time"
 
 // MinAsyncAfter leaves room for a few lease requests and a controller election.
 const MinAsyncAfter = time.Second
@@ -58,20 +55,6 @@ type Settings struct {
 	WritesHeld bool
 	// RevokedNames only grows, and the cluster file cannot set it.
 	RevokedNames NameList
-}
-
-// NameList is a comparable list of names without a line feed.
-type NameList string
-
-// MakeNameList is the inverse of NameList.List.
-func MakeNameList(names []string) NameList { return NameList(strings.Join(names, "\n")) }
-
-// List returns the names in order.
-func (l NameList) List() []string {
-	if l == "" {
-		return nil
-	}
-	return strings.Split(string(l), "\n")
 }
 
 // GetLinkBudget returns the bytes per second that foreground and catch-up traffic may use together.

@@ -75,8 +75,5 @@ func RequestConnection(conn net.Conn, preface Preface, source security.ConfigSou
 	if source != nil {
 		conn = source.NewClientConn(conn, address)
 	}
-	if err := ReadVerdict(conn); err != nil {
-		return conn, err
-	}
-	return conn, security.CheckServerRole(conn, security.RoleNode)
+	return conn, ReadVerdict(conn)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -29,6 +30,8 @@ type Endpoints struct {
 	Addresses []string
 	// TLS is nil for plaintext.
 	TLS security.ConfigSource
+	// ServerRole is the role that a server's certificate must have. The zero value means security.RoleNode.
+	ServerRole security.Role
 	// AllowPlaintext permits addresses other than loopback without TLS.
 	AllowPlaintext bool
 	// HedgeDelay is how long TryEndpoints waits for the running attempts before it starts more. Zero means 100 ms.
@@ -75,13 +78,17 @@ func (e Endpoints) checkPlaintext(address string) error {
 	return nil
 }
 
+func (e Endpoints) getTransportCredentials() credentials.TransportCredentials {
+	return e.TLS.GetGRPCCredentials(cmp.Or(e.ServerRole, security.RoleNode))
+}
+
 // Dial returns a connection to address, which is established on first use. It need not be one of e.Addresses.
 func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
 	if err := e.checkPlaintext(address); err != nil {
 		return nil, err
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(e.TLS.GetGRPCCredentials()),
+		grpc.WithTransportCredentials(e.getTransportCredentials()),
 		grpc.WithContextDialer(dial.Connect),
 		grpc.WithUserAgent(fmt.Sprintf(userAgentFormat, version.Latest)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
@@ -143,7 +150,7 @@ func TryEndpoints[T any](ctx context.Context, endpoints Endpoints, call func(con
 }
 
 func callEndpoint[T any](ctx context.Context, endpoints Endpoints, address string, call func(context.Context, *grpc.ClientConn) (T, error)) (value T, err error) {
-	observer := &handshakeObserver{TransportCredentials: endpoints.TLS.GetGRPCCredentials()}
+	observer := &handshakeObserver{TransportCredentials: endpoints.getTransportCredentials()}
 	endpoints.DialOptions = append([]grpc.DialOption{grpc.WithTransportCredentials(observer)}, endpoints.DialOptions...)
 	connection, err := endpoints.Dial(address)
 	if err == nil {

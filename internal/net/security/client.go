@@ -12,7 +12,7 @@ import (
 )
 
 // ConfigSource returns the current TLS configuration for outgoing connections. Nil means plaintext. It is called
-// for each new connection, and then every revalidationInterval for the authorities that are still trusted.
+// for each new connection, and then every revalidationInterval for its current RootCAs and VerifyConnection.
 type ConfigSource func() *tls.Config
 
 // GetConfigSource returns nil for nil Credentials.
@@ -23,32 +23,37 @@ func (c *Credentials) GetConfigSource() ConfigSource {
 	return func() *tls.Config {
 		current := c.getMaterial()
 		config := current.makeConfig()
-		config.VerifyConnection = current.verifyServer
+		config.VerifyConnection = func(state tls.ConnectionState) error { return c.verifyServer(current, state) }
 		return config
 	}
 }
 
-// verifyServer refuses the other services and clusters to which a shared authority issues certificates.
-func (m *material) verifyServer(state tls.ConnectionState) error {
+// verifyServer refuses a revoked name, and the other services and clusters to which a shared authority issues certificates.
+func (c *Credentials) verifyServer(m *material, state tls.ConnectionState) error {
 	identity, err := ParseIdentity(state.PeerCertificates[0])
 	if err == nil && (identity.ClusterName != m.identity.ClusterName || identity.Role != RoleNode && identity.Role != RoleArbiter) {
 		err = fmt.Errorf("the server has role=%s in cluster=%q, expected role=%s or %s in cluster=%q",
 			identity.Role, identity.ClusterName, RoleNode, RoleArbiter, m.identity.ClusterName)
 	}
+	if err == nil && c.GetRevocationFlag(identity.Name).Load() {
+		err = MakeRevocationError(identity.Name)
+	}
+	return wrapVerificationError(state, err)
+}
+
+// wrapVerificationError returns nil for a nil err.
+func wrapVerificationError(state tls.ConnectionState, err error) error {
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 	}
 	return nil
 }
 
-// CheckServerRole checks the certificate that the completed handshake of a dialed conn has accepted. A tls.Config that
-// verifies it in VerifyConnection, with InsecureSkipVerify, leaves VerifiedChains empty.
-func CheckServerRole(conn net.Conn, required Role) error {
-	server := GetConnectionCaller(conn)
-	if server.state != nil {
-		server.state.VerifiedChains = [][]*x509.Certificate{server.state.PeerCertificates}
-	}
-	return server.CheckRole(required)
+// verifyServerRole reads PeerCertificates, because a tls.Config that verifies them in VerifyConnection, with
+// InsecureSkipVerify, leaves VerifiedChains empty.
+func verifyServerRole(state tls.ConnectionState, required Role) error {
+	server := Caller{&tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{state.PeerCertificates}}}
+	return wrapVerificationError(state, server.CheckRole(required))
 }
 
 // MakeConfig returns a configuration that expects the server's certificate to cover the host of address.
@@ -61,39 +66,52 @@ func (source ConfigSource) MakeConfig(address string) *tls.Config {
 	return tlsConfig
 }
 
-// NewClientConn returns the client side of a mutual TLS connection to address, before its handshake. The caller
+// NewClientConn returns the client side of a mutual TLS connection to the node at address, before its handshake. The caller
 // must close it even if the handshake fails.
 func (source ConfigSource) NewClientConn(conn net.Conn, address string) *tls.Conn {
-	return tls.Client(source.prepareClient(conn, address))
+	return tls.Client(source.prepareClient(conn, address, RoleNode))
 }
 
-func (source ConfigSource) prepareClient(conn net.Conn, address string) (net.Conn, *tls.Config) {
+func (source ConfigSource) prepareClient(conn net.Conn, address string, serverRole Role) (net.Conn, *tls.Config) {
 	config := source.MakeConfig(address)
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if verifyConnection != nil {
+			if err := verifyConnection(state); err != nil {
+				return err
+			}
+		}
+		return verifyServerRole(state, serverRole)
+	}
 	dialed := &revalidatedConn{
 		handshakeLimitedConn: limitHandshake(conn, dialingGroup), usage: x509.ExtKeyUsageServerAuth,
-		getRoots: func() *x509.CertPool { return source().RootCAs },
+		getPolicy: func() (*x509.CertPool, func(tls.ConnectionState) error) {
+			current := source()
+			return current.RootCAs, current.VerifyConnection
+		},
 	}
 	dialed.attachTo(config, config.RootCAs)
 	return dialed, config
 }
 
-// GetGRPCCredentials returns the argument for grpc.WithTransportCredentials.
-func (source ConfigSource) GetGRPCCredentials() credentials.TransportCredentials {
+// GetGRPCCredentials returns the argument for grpc.WithTransportCredentials. It accepts only a server with serverRole.
+func (source ConfigSource) GetGRPCCredentials(serverRole Role) credentials.TransportCredentials {
 	if source == nil {
 		return insecure.NewCredentials()
 	}
-	return grpcClientCredentials{credentials.NewTLS(nil), source}
+	return grpcClientCredentials{credentials.NewTLS(nil), source, serverRole}
 }
 
 type grpcClientCredentials struct {
 	credentials.TransportCredentials
-	source ConfigSource
+	source     ConfigSource
+	serverRole Role
 }
 
 func (g grpcClientCredentials) ClientHandshake(
 	ctx context.Context, address string, conn net.Conn,
 ) (net.Conn, credentials.AuthInfo, error) {
-	conn, config := g.source.prepareClient(conn, address)
+	conn, config := g.source.prepareClient(conn, address, g.serverRole)
 	return credentials.NewTLS(config).ClientHandshake(ctx, address, conn)
 }
 

@@ -4,7 +4,7 @@
 // the role, and the organization is the cluster. Each further unit "prefix:P" limits it to the keys that start with a P. Only
 // node and arbiter certificates are valid for servers.
 // Each side closes a connection once the other's certificate has expired or its authority is no longer trusted.
-// A server also closes those of a revoked name.
+// A server also closes those of a revoked name, whichever side has dialed.
 package security
 
 import (

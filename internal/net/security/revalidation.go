@@ -17,18 +17,17 @@ const revalidationInterval = 2 * time.Second
 // certificate has no reason to close anything.
 type revalidatedConn struct {
 	*handshakeLimitedConn
-	// getRoots returns the authorities that are trusted now. It returns the same pool until they change.
-	getRoots func() *x509.CertPool
+	// getPolicy returns the authorities that are trusted now, which are the same pool until they change, and the further check of
+	// a handshake, which covers the revoked names. That check may be nil.
+	getPolicy func() (*x509.CertPool, func(tls.ConnectionState) error)
 	// usage is what the remote certificate must be valid for.
 	usage x509.ExtKeyUsage
-	// checkRevocation is nil in a dialed connection.
-	checkRevocation func() error
 	// onInvalid, if set, is called before an invalid connection is closed.
 	onInvalid func(name string, err error)
 
 	// The handshake sets these fields. Afterwards they belong to the function of timer.
-	chain []*x509.Certificate
-	// checkedRoots is what chain was last verified against.
+	state tls.ConnectionState
+	// checkedRoots is what the first verified chain of state was last verified against.
 	checkedRoots *x509.CertPool
 
 	mutex    sync.Mutex // Guards the fields below.
@@ -51,7 +50,7 @@ func (c *revalidatedConn) attachTo(config *tls.Config, roots *x509.CertPool) {
 		}
 		// There is no chain if a client's own configuration replaces the standard verification.
 		if len(state.VerifiedChains) > 0 {
-			c.chain, c.checkedRoots = state.VerifiedChains[0], roots
+			c.state, c.checkedRoots = state, roots
 			c.scheduleRevalidation()
 		}
 		return nil
@@ -67,21 +66,22 @@ func (c *revalidatedConn) scheduleRevalidation() {
 }
 
 func (c *revalidatedConn) revalidateChain() {
-	roots, now := c.getRoots(), time.Now()
+	roots, verifyConnection := c.getPolicy()
+	chain, now := c.state.VerifiedChains[0], time.Now()
 	hasExpired := func(certificate *x509.Certificate) bool { return now.After(certificate.NotAfter) }
 	var err error
-	if roots != c.checkedRoots || slices.ContainsFunc(c.chain, hasExpired) {
+	if roots != c.checkedRoots || slices.ContainsFunc(chain, hasExpired) {
 		c.checkedRoots = roots
-		_, err = verifyChain(c.chain, roots, c.usage)
+		_, err = verifyChain(chain, roots, c.usage)
 	}
-	if err == nil && c.checkRevocation != nil {
-		err = c.checkRevocation()
+	if err == nil && verifyConnection != nil {
+		err = verifyConnection(c.state)
 	}
 	if err == nil {
 		c.scheduleRevalidation()
 		return
 	}
-	name := c.chain[0].Subject.CommonName
+	name := chain[0].Subject.CommonName
 	if c.onInvalid != nil {
 		c.onInvalid(name, err)
 	}

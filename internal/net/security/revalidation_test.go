@@ -43,7 +43,7 @@ func dialEachProtocol(t *testing.T, source security.ConfigSource, address string
 	}
 	direct := source.NewClientConn(dialTCP(), address)
 	require.NoError(t, direct.Handshake())
-	grpcConn, _, err := source.GetGRPCCredentials().ClientHandshake(t.Context(), address, dialTCP())
+	grpcConn, _, err := source.GetGRPCCredentials(security.RoleNode).ClientHandshake(t.Context(), address, dialTCP())
 	require.NoError(t, err)
 	return []net.Conn{direct, grpcConn}
 }

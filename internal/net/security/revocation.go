@@ -23,7 +23,7 @@ type revocationState struct {
 }
 
 // RevokeNames makes the servers with c refuse every certificate with one of names, for the life of the process. They refuse its
-// requests at once, and close its connections within revalidationInterval. It does nothing for nil Credentials.
+// requests at once, and close its accepted and dialed connections within revalidationInterval. It does nothing for nil Credentials.
 func (c *Credentials) RevokeNames(names []string) {
 	for index := 0; c != nil && index < len(names); index++ {
 		c.GetRevocationFlag(names[index]).Store(true)

@@ -54,3 +54,46 @@ func TestDelayedHandshakeFollowsMissedRevocation(t *testing.T) {
 	}, time.Hour)
 	require.ErrorContains(t, acceptOperator(), "is revoked")
 }
+
+func TestDialerClosesAndRefusesConnectionToRevokedServer(t *testing.T) {
+	t.Parallel()
+	cluster, _ := createCluster(t)
+	revoked, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
+	require.NoError(t, err)
+	dialer, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
+	require.NoError(t, err)
+	source, address := dialer.GetConfigSource(), startUncheckedServer(t, revoked)
+	connections := dialEachProtocol(t, source, address)
+
+	dialer.RevokeNames([]string{cluster.Nodes[0].Name})
+	for _, conn := range connections {
+		require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
+		_, err := conn.Read(make([]byte, 1))
+		require.ErrorContains(t, err, `name="east-1" is revoked`)
+	}
+	dialed, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer dialed.Close()
+	require.ErrorContains(t, source.NewClientConn(dialed, address).Handshake(), `name="east-1" is revoked`)
+}
+
+func TestGRPCDialerAcceptsOnlyExpectedServerRole(t *testing.T) {
+	t.Parallel()
+	cluster, authority := createCluster(t)
+	directory, roles := cluster.Security.CertificateDirectory, []security.Role{security.RoleNode, security.RoleArbiter}
+	client, err := security.LoadClient(security.LocateFiles(directory, config.DefaultIdentity))
+	require.NoError(t, err)
+	for _, actual := range roles {
+		require.NoError(t, authority.IssueCertificate(string(actual), actual, []string{"127.0.0.1"}, time.Now().Add(time.Hour)))
+		server, err := security.LoadServer(security.LocateFiles(directory, string(actual)), actual, cluster.Name, nil, discardLogger)
+		require.NoError(t, err)
+		address := startUncheckedServer(t, server)
+		for _, expected := range roles {
+			dialed, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			_, _, err = client.GetConfigSource().GetGRPCCredentials(expected).ClientHandshake(t.Context(), address, dialed)
+			require.Equal(t, actual != expected, security.IsHandshakeRejection(err), "actual=%s expected=%s error=%v", actual, expected, err)
+			_ = dialed.Close()
+		}
+	}
+}

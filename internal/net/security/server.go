@@ -22,7 +22,7 @@ func (c *Credentials) prepareServer(conn net.Conn, isDelayable bool) (net.Conn, 
 	config.WrapSession = current.resumption.ticketKeys.EncryptTicket
 	config.UnwrapSession = current.resumption.ticketKeys.DecryptTicket
 	var identity Identity
-	checkRevocation := func() error { return c.checkRevocation(identity, conn.RemoteAddr()) }
+	checkRevocation := func(tls.ConnectionState) error { return c.checkRevocation(identity, conn.RemoteAddr()) }
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if identity, err = (Caller{&state}).GetIdentity(); err != nil {
 			return err
@@ -33,11 +33,13 @@ func (c *Credentials) prepareServer(conn net.Conn, isDelayable bool) (net.Conn, 
 		if isDelayable {
 			c.waitForRevocations(identity.Role)
 		}
-		return checkRevocation()
+		return checkRevocation(state)
 	}
 	accepted := &revalidatedConn{
 		handshakeLimitedConn: limitHandshake(conn, conn.LocalAddr().String()), usage: x509.ExtKeyUsageClientAuth,
-		getRoots: func() *x509.CertPool { return c.getMaterial().roots }, checkRevocation: checkRevocation,
+		getPolicy: func() (*x509.CertPool, func(tls.ConnectionState) error) {
+			return c.getMaterial().roots, checkRevocation
+		},
 		onInvalid: func(name string, err error) {
 			c.logger.Info("closing a connection whose certificate is no longer valid", "name", name, "error", err)
 		},

@@ -40,6 +40,11 @@ type adminCall struct {
 // node's thread, with the response or a gRPC status error. Without a leader, status and shard lists are
 // answered from this node's last knowledge, and the history by any controller; all are then marked stale.
 func (a *Agent) SubmitAdmin(actor string, request proto.Message, done func(proto.Message, error)) {
+	a.SubmitCallerRequest(actor, "", request, done)
+}
+
+// SubmitCallerRequest is SubmitAdmin for a request that a controller must refuse if certificateName is revoked.
+func (a *Agent) SubmitCallerRequest(actor, certificateName string, request proto.Message, done func(proto.Message, error)) {
 	packed, err := anypb.New(request)
 	switch {
 	case err != nil:
@@ -65,7 +70,7 @@ func (a *Agent) SubmitAdmin(actor string, request proto.Message, done func(proto
 	a.callSerial++
 	a.calls = append(a.calls, &adminCall{
 		request: request, done: done, deadline: now.Add(timeout), maxDeadline: now.Add(maxDuration),
-		message: &controlpb.AdminRequest{Id: a.callSerial, Actor: actor, Request: packed},
+		message: &controlpb.AdminRequest{Id: a.callSerial, Actor: actor, CertificateName: certificateName, Request: packed},
 	})
 }
 

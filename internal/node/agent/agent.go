@@ -46,6 +46,7 @@ type Agent struct {
 	completeEpoch base.Epoch
 	// storedSettingsVersion is the controlpb.MembershipRecord.SettingsVersion of settings, also after a restart.
 	storedSettingsVersion uint64
+	revocation            revocationState
 	// catchUpBudget and protectedRate are the last arguments of Host.SetCatchUpBudget.
 	catchUpBudget, protectedRate int64
 	fullDiskAction               placement.FullDiskAction
@@ -113,6 +114,7 @@ func New(environment env.Environment, host Host, options Options) *Agent {
 		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
 	}, options.Versions, host.GetAlarms(), options.Logger)
 	a.loadRecords()
+	a.addRevokedNames(a.settings.RevokedNames.List())
 	if a.topology != nil {
 		a.checkMembership(a.topology)
 	}
@@ -154,6 +156,8 @@ func (a *Agent) ReceiveFrame(header wire.Header, payload []byte) {
 		err = a.receiveDirective(&header, &identity, envelope.Directive)
 	case envelope.Evidence != nil:
 		a.receiveEvidence(&header, &identity, envelope.Evidence)
+	case len(envelope.RevokedNames) > 0:
+		a.addRevokedNames(envelope.RevokedNames)
 	case envelope.Query != nil:
 		a.answerQuery(&header, &identity, envelope.Query)
 	case envelope.Answer != nil:

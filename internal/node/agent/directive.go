@@ -166,9 +166,8 @@ func (a *Agent) getTopologyVersion(generation base.Generation) uint64 {
 func (a *Agent) updateTopology(header *wire.Header, directive *controlpb.Directive) error {
 	membershipChanged := false
 	if directive.Settings != nil && directive.SettingsVersion > a.settingsVersion {
-		a.settings, a.settingsVersion = controlpb.DecodeSettings(directive.Settings), directive.SettingsVersion
-		a.storedSettingsVersion = a.settingsVersion
-		a.host.SetSettings(a.settings)
+		a.settingsVersion, a.storedSettingsVersion = directive.SettingsVersion, directive.SettingsVersion
+		a.adoptSettings(controlpb.DecodeSettings(directive.Settings))
 		membershipChanged = true
 	}
 	update, version := directive.Topology, a.getTopologyVersion(header.Generation)

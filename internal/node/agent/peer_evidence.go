@@ -77,9 +77,7 @@ func (a *Agent) queryPeers(now env.Instant, identity *Identity) {
 }
 
 func (a *Agent) receiveAnswer(header *wire.Header, identity *Identity, answer *controlpb.StateAnswer) error {
-	if a.options.RevokeNames != nil { // A revocation is permanent, so the age of the answer is irrelevant.
-		a.options.RevokeNames(answer.RevokedNames)
-	}
+	a.addRevokedNames(answer.RevokedNames)
 	round, now := a.peers.round, a.environment.GetInstant()
 	if !round.RecordAnswer(header, answer) || now.Sub(round.StartedAt) >= timing.AppendEchoTimeout || identity.Fenced {
 		return nil

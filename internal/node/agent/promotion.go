@@ -39,8 +39,8 @@ func (a *Agent) SetPromotion(promotion *Promotion) {
 		a.saveRecord(&controlpb.AgentRecord{Generation: uint32(generation)})
 	}
 	if a.topology == nil || a.topology.Generation < generation {
-		a.settings, a.settingsVersion, a.storedSettingsVersion, a.lastStatus = promotion.Settings, 0, 0, nil
-		a.host.SetSettings(a.settings)
+		a.settingsVersion, a.storedSettingsVersion, a.lastStatus = 0, 0, nil
+		a.adoptSettings(promotion.Settings)
 		a.setTopology(promotion.Topology, nil)
 		a.saveMembership()
 	} else if len(a.topology.Layouts) == 0 && a.topology.Version <= promotion.Topology.Version {

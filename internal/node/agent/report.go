@@ -45,6 +45,10 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	if a.hasFollowedLeader(identity.Generation) && a.topology != nil && a.topology.Generation == identity.Generation {
 		report.FollowedTopologyVersion = a.topology.Version
 	}
+	if a.topology != nil && a.topology.Generation == identity.Generation {
+		report.StoredSettingsVersion = a.storedSettingsVersion
+	}
+	a.reportRevokedNames(now, report)
 	interval := timing.ReportInterval
 	report.Disk = a.host.MakeDiskReport()
 	if report.Admitted {

@@ -34,9 +34,9 @@ func forwardRequest[Response proto.Message](ctx context.Context, s *Service, req
 		response proto.Message
 		err      error
 	}
-	actor := getActor(ctx)
+	actor, certificateName := getActor(ctx), security.GetGRPCCaller(ctx).GetName()
 	result, err := awaitResult(ctx, s.thread, func(done func(reply)) {
-		s.node.GetAgent().SubmitAdmin(actor, request, func(response proto.Message, err error) {
+		s.node.GetAgent().SubmitCallerRequest(actor, certificateName, request, func(response proto.Message, err error) {
 			done(reply{response, err})
 		})
 	})

@@ -65,7 +65,7 @@ func (s *Service) HasCluster() bool {
 func SendRequest(
 	ctx context.Context, endpoints rpc.Endpoints, address string, request *arbiterpb.Request,
 ) (*arbiterpb.State, error) {
-	endpoints.Addresses = []string{address}
+	endpoints.Addresses, endpoints.ServerRole = []string{address}, security.RoleArbiter
 	if err := endpoints.Validate(); err != nil {
 		return nil, err
 	}

@@ -190,6 +190,9 @@ func (n *Node) GetStatus(context.Context) (*twinkvv1.Status, error) {
 // IsServing implements server.Backend.
 func (n *Node) IsServing() bool { return n.IsReady() }
 
+// IsRemoved implements server.Backend.
+func (*Node) IsRemoved() bool { return false }
+
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetTopology() != nil }
 

@@ -114,3 +114,29 @@ func TestArbiterRefusesRevokedOperator(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, state.Fenced)
 }
+
+func TestRemovedNodeForwardsNothingAndRefusesRevokedCertificate(t *testing.T) {
+	t.Parallel()
+	f := &privilegeFixture{Fixture: e2e.Start(t, devcluster.Options{TLS: true, NodeCount: 6, ShardCount: 4, ControllersPerSite: 1})}
+	f.file = f.LoadConfig()
+	removed := f.file.FindNode("west-3")
+	waitForResponse := func(identity, requestLine string, accept func(response string) bool) {
+		require.Eventually(t, func() bool {
+			return accept(f.sendRequest(f.loadSource(identity), removed.Addresses.HTTP, requestLine, ""))
+		}, time.Minute, 50*time.Millisecond, "identity=%s request=%s", identity, requestLine)
+	}
+	isServed := func(response string) bool { return strings.HasPrefix(response, "200 ") }
+	f.RunWithClusterFile("cert", "issue", "former", "--role=operator")
+	f.RunCommand("put", ownKey, "own")
+	f.RunCommand("node", "drain", removed.Name)
+	f.RunCommand("node", "remove", removed.Name)
+	waitForResponse("former", "GET /v1/kv/"+ownKey, func(response string) bool { return strings.Contains(response, "the node was removed") })
+	waitForResponse("former", "GET /healthz", isServed)
+	f.RunCommand("cert", "revoke", "former")
+	waitForResponse("former", "GET /healthz", func(response string) bool { return !isServed(response) })
+
+	f.RunCommand("cert", "revoke", removed.Name)
+	waitForResponse(config.DefaultIdentity, "GET /v1/status", func(response string) bool {
+		return strings.Contains(strings.ReplaceAll(response, " ", ""), `"stale":true`)
+	})
+}
