@@ -160,7 +160,8 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	}
 	if err == nil && failureCount > 0 {
 		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,
-			fmt.Errorf("--%s has failed for %d of %d conflicts%s%s", verb, failureCount, len(items), explainChangedCounters(resolved), explainRestoredAdditions(resolved)))
+			fmt.Errorf("--%s has failed for %d of %d conflicts%s%s%s",
+				verb, failureCount, len(items), explainChangedCounters(resolved), explainRestoredAdditions(resolved), explainUnknownValues(resolved)))
 	}
 	return errors.Join(explainRecoveryError(err), flags.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow("ID", "OUTCOME")
@@ -198,4 +199,13 @@ func recordConflicts(globals *cmdutil.Globals, command *cobra.Command, list *rec
 		return admin.RecordConflicts(ctx, &twinkvv1.RecordConflictsRequest{WorkLists: counts, Detail: detail})
 	})
 	return err
+}
+
+// explainUnknownValues is explainChangedCounters for reconcile.OutcomeValueUnknown.
+func explainUnknownValues(resolved []reconcile.ResolvedItem) string {
+	if !slices.ContainsFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomeValueUnknown }) {
+		return ""
+	}
+	return fmt.Sprintf("; %s means that data from before cluster version 6 does not tell whether the transaction deleted a key after its put, or which ttl an addition had, "+
+		"so nothing of it is written: repeat the transaction in the application, and --discard it", reconcile.OutcomeValueUnknown)
 }

@@ -34,7 +34,8 @@ var actionsByKind = []struct {
 	{reconcile.KindChanged, "The key has changed. Pass --apply to replace the current value, or --discard to keep it."},
 	{reconcile.KindOutOfBounds, "An addition exceeds its bounds. Fund the counter and pass --apply, or --discard."},
 	{reconcile.KindRetried, "The client's retry got another result. Pass --discard, unless the client relies on the first."},
-	{reconcile.KindUncertain, "Look the transaction up in the application. Pass --apply if it was acknowledged and is absent. For parts_missing, first apply all exports in one run."},
+	{reconcile.KindUncertain, "Look the transaction up in the application. Pass --apply if it was acknowledged and is absent. For parts_missing, first apply all exports in one run. " +
+		"For value_unknown, repeat it in the application, and pass --discard."},
 	{reconcile.KindDependent, "Decide as for the earlier conflict of the key, in the same command or after it."},
 }
 

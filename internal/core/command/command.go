@@ -154,6 +154,8 @@ const (
 	StatusPartsMissing
 	// StatusCounterExpired means that only one of the sites has expired the value to which an exported part adds, and nothing was written.
 	StatusCounterExpired
+	// StatusValueUnknown means that an export from below version.V6 does not determine what a Reapplication has left in a key, and nothing was written.
+	StatusValueUnknown
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

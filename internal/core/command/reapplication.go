@@ -51,6 +51,12 @@ type ExportedWrite struct {
 	// HadTTL is set, in a part of a multi-tag transaction, if the stored value to which it first added had a ttl. With Delete, that
 	// value has expired since, and the write stands for the additions.
 	HadTTL bool
+	// ExpiryOrigin belongs to the Delta of a transaction with one tag.
+	ExpiryOrigin ExpiryOrigin
+	// IsOverwritten is set, only in the history and in a piece of a removal, in a put whose key the transaction writes again. That has its Value.
+	IsOverwritten bool
+	// IsValueUnknown is set in a put after which the transaction may have deleted Key. No shard installs it.
+	IsValueUnknown bool
 	// SumOrigin is that of a removed value, which has no Delta. The additions of an earlier export can then still follow it.
 	SumOrigin SumOrigin
 	// IsRewritten is set in a dry run if an earlier transaction with the same LastDiverged would have written Key.
@@ -338,39 +344,51 @@ func (w *ExportedWrite) appendTo(buffer []byte) []byte {
 	return codec.AppendUvarint(appendWriteKind(codec.AppendBytes(codec.AppendBytes(buffer, w.Key), w.Value), kind, w.Expiry), w.Version)
 }
 
-// The bits of the byte that follows the result of ExportedWrite.appendTo.
+// The bits of the varint that follows the result of ExportedWrite.appendTo. Those after hadTTLBit exist from version.V6 on.
 const (
 	updateBit = 1 << iota
 	deltaBit
 	commutativeBit
 	sumOriginBit
 	hadTTLBit
+	// expiryOriginBit is the lower of two that hold an ExpiryOrigin.
+	expiryOriginBit
+	_
+	overwrittenBit
+	valueUnknownBit
 )
 
-// appendDependencies appends IsUpdate, Delta, IsCommutative, HadTTL and SumOrigin.
+// appendDependencies appends the fields from IsUpdate to SumOrigin, except for the kind of a condition.
 func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
-	var flags byte
+	flags := uint64(w.ExpiryOrigin) * expiryOriginBit
 	if w.IsUpdate {
-		flags = updateBit
+		flags |= updateBit
 	}
 	if w.HadTTL {
 		flags |= hadTTLBit
 	}
+	if w.IsOverwritten {
+		flags |= overwrittenBit
+	}
+	if w.IsValueUnknown {
+		flags |= valueUnknownBit
+	}
 	if w.Delta == nil && w.SumOrigin.Version != 0 {
-		return codec.AppendBool(codec.AppendUvarint(append(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
+		return codec.AppendBool(codec.AppendUvarint(codec.AppendUvarint(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
 	}
 	if w.Delta == nil {
-		return append(buffer, flags)
+		return codec.AppendUvarint(buffer, flags)
 	}
 	if w.IsCommutative {
 		flags |= commutativeBit
 	}
-	buffer = codec.AppendUint64(append(buffer, flags|deltaBit), uint64(w.Delta.Amount))
+	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, flags|deltaBit), uint64(w.Delta.Amount))
 	return codec.AppendUint64(codec.AppendUint64(buffer, uint64(w.Delta.Min)), uint64(w.Delta.Max))
 }
 
 func (w *ExportedWrite) readDependencies(reader *codec.Reader) {
-	flags := reader.ReadBounded(updateBit | deltaBit | commutativeBit | sumOriginBit | hadTTLBit)
+	flags := reader.ReadBounded(2*valueUnknownBit - 1)
+	w.ExpiryOrigin, w.IsOverwritten, w.IsValueUnknown = ExpiryOrigin(flags%overwrittenBit/expiryOriginBit), flags&overwrittenBit != 0, flags&valueUnknownBit != 0
 	w.IsUpdate, w.IsCommutative, w.HadTTL = flags&updateBit != 0, flags&commutativeBit != 0, flags&hadTTLBit != 0
 	if flags&deltaBit != 0 {
 		w.Delta = &Addition{Amount: int64(reader.ReadUint64()), Min: int64(reader.ReadUint64()), Max: int64(reader.ReadUint64())}
@@ -378,7 +396,7 @@ func (w *ExportedWrite) readDependencies(reader *codec.Reader) {
 	if flags&sumOriginBit != 0 {
 		w.SumOrigin = SumOrigin{base.Version(reader.ReadBounded(math.MaxInt64)), reader.ReadBool()}
 	}
-	if w.Delta == nil && w.IsCommutative || w.Delta != nil && (w.Delete || w.IsCondition) {
+	if w.Delta == nil && w.IsCommutative || w.Delta != nil && (w.Delete || w.IsCondition) || w.ExpiryOrigin > ExpiryOfCounter {
 		reader.Fail()
 	}
 }
@@ -466,7 +484,10 @@ func (r *Reapplication) ComputeInstalledForm(sums Counters, version base.Version
 		}
 	}
 	for index := range installed.Writes {
-		installed.Writes[index].Version, installed.Writes[index].SumOrigin = version, SumOrigin{}
+		write := &installed.Writes[index]
+		if write.Version, write.SumOrigin = version, (SumOrigin{}); write.ExpiryOrigin == ExpiryOfCounter { // The sum keeps the current expiry.
+			write.Expiry, write.ExpiryOrigin = Expiry{}, ExpiryOfCommand
+		}
 	}
 	return &installed
 }

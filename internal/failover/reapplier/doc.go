@@ -7,8 +7,8 @@
 //
 //   - Its keys get new versions, and so do the later exported writes of those keys.
 //   - Transactions keep their order where it can affect a bound or a value. The others run concurrently.
-//   - An addition follows the expiry of its counter. It starts from zero if the old site had expired the value, and writes
-//     nothing if the promoted site has expired it since.
+//   - An addition follows the expiry of its counter. It starts from zero if the old site had expired the value, and its sum is
+//     deleted in the same transaction if the promoted site has expired it since.
 //   - The export also has a transaction that was prepared in all its shards when the site failed, because it may have been
 //     acknowledged.
 //   - The promoted site finishes a transaction whose prepares it has. If the old site had aborted that, later writes of its
@@ -32,6 +32,8 @@
 //   - writes_not_held: the export had no history, so it can be applied only while writes are held.
 //   - parts_missing: the files of the run lack a part of a transaction across shards.
 //   - progress_lost: after a salvage or an import, an earlier run may have applied the transaction.
+//   - value_unknown: a history or an export from before cluster version 6 does not tell whether the transaction deleted a key after its
+//     put, or whether a resolved addition kept the ttl of its counter.
 //   - earlier_conflict: an earlier transaction of the key has a conflict.
 //   - shard_unavailable: the shard has not resumed.
 //   - export_outdated: "dr recover" or "dr import" has shortened the shard's log since the export.

@@ -194,7 +194,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 		case r.window.isDryRun || conflict.status == 0:
 			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, &reapplier.Queue{})
 		default:
-			m.restoreExportedWrites()
+			conflict = m.restoreExportedWrites(conflict)
 			listing := m.makeListing(conflict.status, conflict.partIndex, conflict.writeIndex)
 			listing.Rank, listing.IsTentative = rank, conflict.withheldReason != ""
 			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, newCommandQueue(m.getID().Shard, &listing))
@@ -234,6 +234,9 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 			expiration := m.makePartCommand(index, command.ReapplyExpireCounter)
 			expiration.Writes = omitValues(expiration.Writes)
 			queues = append(queues, newCommandQueue(part.Shard, &expiration))
+		default: // The next check of a written key has a PreviewedVersion, and that of a condition need not.
+			part.Writes = slices.Clone(part.Writes)
+			part.Writes[check.FailedCondition].IsAbsent = false
 		}
 	}
 	return queues
@@ -254,9 +257,6 @@ func (r *applyRun) findConflict(m *multiTagTransaction) (multiTagConflict, error
 	hasExpiredCounter := m.result.Status == command.StatusCounterExpired
 	for index, part := range m.parts {
 		check := m.getCheck(index)
-		if check.Status == command.StatusCounterExpired && outlivesCounter(part.Writes, check.FailedCondition) {
-			check.Status = command.StatusConditionFailed
-		}
 		if check.Status == command.StatusCounterExpired {
 			hasExpiredCounter = true
 		} else if isConflict(check.Status) {

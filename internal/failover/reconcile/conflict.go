@@ -60,6 +60,9 @@ const (
 	// ReasonPartsMissing means that the exports of the run have only some parts of a multi-tag transaction. The promotion has
 	// retained the others, or they are in another export.
 	ReasonPartsMissing Reason = "parts_missing"
+	// ReasonValueUnknown means that a history or an export from below cluster version 6 does not determine the value or the expiry that the
+	// transaction has left in the key.
+	ReasonValueUnknown Reason = "value_unknown"
 	// ReasonOutOfBounds means that an addition would now take its counter beyond its bounds.
 	ReasonOutOfBounds Reason = "out_of_bounds"
 )
@@ -119,6 +122,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusOutOfBounds:       ReasonOutOfBounds,
 	command.StatusOverflow:          ReasonOutOfBounds,
 	command.StatusNotInteger:        ReasonKeyChanged,
+	command.StatusValueUnknown:      ReasonValueUnknown,
 }
 
 // Conflict describes a Transaction that is not applied.
@@ -140,7 +144,7 @@ type Conflict struct {
 // statusesWithKey are those whose command.Result has the index of a write.
 var statusesWithKey = []command.Status{
 	command.StatusConditionFailed, command.StatusSuperseded, command.StatusKeyInCondition, command.StatusDeletesUnknown, command.StatusDiverged,
-	command.StatusDependent, command.StatusOutOfBounds, command.StatusOverflow, command.StatusNotInteger,
+	command.StatusDependent, command.StatusOutOfBounds, command.StatusOverflow, command.StatusNotInteger, command.StatusValueUnknown,
 }
 
 func isConflict(status command.Status) bool {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,7 +43,7 @@ type previewedCounters map[uint64]int64
 // else the failure of an addition.
 func (c previewedCounters) computeWrites(t *Transaction, result command.Result) (previewedCounters, command.Result) {
 	storedValues, written := result.Counters.ListValues(), previewedCounters{}
-	var expiringHashes []uint64
+	isExpiring := map[uint64]bool{}
 	for index := range t.Writes {
 		write, hash := &t.Writes[index], xxhash.Sum64(t.Writes[index].Key)
 		value, isInteger := command.ParseCounter(write.Value)
@@ -72,11 +73,12 @@ func (c previewedCounters) computeWrites(t *Transaction, result command.Result) 
 			written[hash] = value
 		}
 		if write.Expiry.IsSet() || write.HadTTL {
-			expiringHashes = append(expiringHashes, hash)
+			isExpiring[hash] = true
+		} else if write.Delta == nil && !write.IsCondition {
+			delete(isExpiring, hash)
 		}
 	}
-	slices.Sort(expiringHashes)
-	for _, hash := range slices.Compact(expiringHashes) {
+	for _, hash := range slices.Sorted(maps.Keys(isExpiring)) {
 		written[^hash], written[hash] = written[hash], 0
 	}
 	return written, result

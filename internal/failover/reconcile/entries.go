@@ -132,7 +132,7 @@ func (r openReplica) replayEntry(entry *raft.Entry) error {
 				r.partial = &PartialShardError{r.shard, computeVersion(r.cursor.EntryID), ErrCommitUnproven}
 			}
 			err = r.exportEntry(entry, effect)
-		} else if err == nil && r.listsRejections && r.partial == nil && r.pending == nil {
+		} else if err == nil && effect.MayBeRejection && r.listsRejections && r.partial == nil && r.pending == nil {
 			err = r.exportRejection(entry)
 		}
 		if err != nil {
@@ -204,19 +204,16 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 		writes = []Write{template}
 	case reapplied != nil && (reapplied.IsRejection || !reapplied.IsDecision() && reapplied.Action != command.ReapplyForce):
 	case reapplied != nil:
-		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, effect.Sums, template)}
+		part := pendingTransaction{version: reapplied.Version, start: t.cursor, id: entry.GetID(), writes: listReappliedWrites(reapplied, effect, template)}
 		return t.addPending(part, reapplied.Legacy == nil || reapplied.Legacy.RemainingPartCount == 0)
 	case endIndex >= 0:
 		writes = []Write{makeRequestWrite(new(command.MakeRewindEnd(decoded.Imports[endIndex].Rewind, template.Transaction)), template)}
 	default:
 		template.RequestID, template.Fingerprint, template.Counters = decoded.RequestID, command.ComputeFingerprint(entry.Data), effect.Sums
 		for index := range decoded.Writes {
-			write := &decoded.Writes[index]
-			if write.Expiry = decoded.Stamp.ResolveExpiry(write.Expiry); index < len(effect.Expiries) {
-				write.Expiry = effect.Expiries[index]
-			}
+			decoded.Writes[index].Expiry = decoded.Stamp.ResolveExpiry(decoded.Writes[index].Expiry)
 		}
-		writes = listClientWrites(&decoded, template)
+		writes = listClientWrites(&decoded, effect.Expiries, template)
 	}
 	if t.partial == nil && slices.ContainsFunc(writes, func(write Write) bool { return write.Add != nil }) {
 		return fmt.Errorf("the sum of an addition at index=%d is not stored", entry.Index)
@@ -230,8 +227,7 @@ func (t *shardTask) exportEntry(entry *raft.Entry, effect kv.Effect) error {
 	return t.emitWrites(writes, entry.GetID())
 }
 
-// exportRejection emits the request ID of an entry without an effect. That may also be the replay of a success, which then
-// takes precedence.
+// exportRejection emits the request ID of an entry with kv.Effect.MayBeRejection.
 func (t *shardTask) exportRejection(entry *raft.Entry) error {
 	var decoded command.Command
 	err := command.DecodeCommand(entry.Data, &decoded)
@@ -257,12 +253,13 @@ func (t *shardTask) emitWrites(writes []Write, end raft.EntryID) error {
 	return nil
 }
 
-// listClientWrites replaces each addition by the put of its sum, if template.Counters has that.
-func listClientWrites(decoded *command.Command, template Write) (writes []Write) {
+// listClientWrites replaces each addition by the put of its sum, if template.Counters has that. expiries is kv.Effect.Expiries.
+func listClientWrites(decoded *command.Command, expiries []command.Expiry, template Write) (writes []Write) {
 	template.Rules.IsUnconditional = len(decoded.Conditions) == 0 && decoded.CountAdditions() == 0
 	template.Rules.IsCommand = !command.IsRewindRequestID(decoded.RequestID)
 	exported := decoded.ListExportedWrites(template.Transaction)
 	command.SetSums(exported, template.Counters)
+	command.SetStoredExpiries(exported, expiries)
 	for index, write := range exported {
 		next := template
 		if next.ExportedWrite = write; write.IsCondition {

@@ -93,16 +93,18 @@ func listReappliedJobWrites(installed *kv.InstalledPart, template Write) ([]Writ
 	reapplied, headerError := command.DecodeReapplication([]byte(installed.Job.Descriptor))
 	part, partError := command.DecodeReapplication(installed.Data)
 	reapplied.Writes, reapplied.Requests = part.Writes, part.Requests
-	return listReappliedWrites(reapplied, "", template), errors.Join(headerError, partError)
+	return listReappliedWrites(reapplied, kv.Effect{}, template), errors.Join(headerError, partError)
 }
 
-// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped. sums are
-// those of its entry.
-func listReappliedWrites(reapplied *command.Reapplication, sums command.Counters, template Write) (writes []Write) {
+// listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped. effect is
+// that of its entry.
+func listReappliedWrites(reapplied *command.Reapplication, effect kv.Effect, template Write) (writes []Write) {
 	if id := reapplied.GetID(); id.Generation != 0 {
 		template.Rules.OriginalGeneration, template.Rules.OriginalVersion = id.Generation, id.Version
 	}
-	reapplied = reapplied.ComputeInstalledForm(sums, template.Transaction)
+	if reapplied = reapplied.ComputeInstalledForm(effect.Sums, template.Transaction); reapplied.NeedsStoredExpiries() {
+		command.SetStoredExpiries(reapplied.Writes, effect.Expiries)
+	}
 	template.Rules.IsMerged, template.Rules.IsCommand = reapplied.IsMerged, reapplied.IsCommand
 	template.LacksConditions = reapplied.Legacy != nil && !reapplied.Legacy.TracksCommandConflicts && !reapplied.IsUnconditional
 	for _, template.ExportedWrite = range reapplied.Writes {

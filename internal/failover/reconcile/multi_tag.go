@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -76,37 +77,61 @@ func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyA
 	return part
 }
 
-// outlivesCounter reports whether the key of the write at index has HadTTL, and also a put or a delete.
-func outlivesCounter(writes []command.ExportedWrite, index int) bool {
-	return writes[index].HadTTL && slices.ContainsFunc(writes, func(write command.ExportedWrite) bool {
-		return bytes.Equal(write.Key, writes[index].Key) && write.Delta == nil
-	})
-}
-
-// replaceExpiredSum replaces the additions to the key of the write at writeIndex, in the part at partIndex, by deletes.
+// replaceExpiredSum takes the first write of a key in the part at partIndex, which is an addition to a value that the promoted site has
+// expired. The part then deletes that value, repeats the additions to it without their bounds, so that the change feed has them, and
+// deletes their sum unless another write replaces it.
 func (m *multiTagTransaction) replaceExpiredSum(partIndex, writeIndex int) {
-	writes := m.parts[partIndex].Writes
+	part := m.parts[partIndex]
 	if m.exportedWrites == nil {
 		m.exportedWrites = map[int][]command.ExportedWrite{}
 	}
 	if m.exportedWrites[partIndex] == nil {
-		m.exportedWrites[partIndex] = slices.Clone(writes)
+		m.exportedWrites[partIndex] = part.Writes
 	}
-	key := writes[writeIndex].Key
-	for index := range writes {
-		if bytes.Equal(writes[index].Key, key) {
-			writes[index] = command.ExportedWrite{Write: command.Write{Key: key, Delete: true}, Version: writes[index].Version, HadTTL: true}
-		}
+	writes := part.Writes
+	if part.Writes = listWritesAfterExpiry(writes, writeIndex, true); !part.fitsOneCommand() {
+		part.Writes = listWritesAfterExpiry(writes, writeIndex, false)
 	}
 }
 
-// restoreExportedWrites undoes replaceExpiredSum, because a resolution must not delete a counter that a client has recreated.
-func (m *multiTagTransaction) restoreExportedWrites() {
-	for index, part := range m.parts {
-		if writes := m.exportedWrites[index]; writes != nil {
-			part.Writes = writes
+// listWritesAfterExpiry returns the writes of replaceExpiredSum. Without keepsAdditions, they are no more than those of the argument.
+func listWritesAfterExpiry(writes []command.ExportedWrite, firstIndex int, keepsAdditions bool) []command.ExportedWrite {
+	key := writes[firstIndex].Key
+	deletion := command.ExportedWrite{Write: command.Write{Key: key, Delete: true}, Version: writes[firstIndex].Version, HadTTL: true}
+	replaced, isSumReplaced, sumEnd := append(slices.Clone(writes[:firstIndex]), deletion), false, 0
+	for _, write := range writes[firstIndex:] {
+		switch {
+		case isSumReplaced || !bytes.Equal(write.Key, key):
+			replaced = append(replaced, write)
+		case write.Delta == nil:
+			replaced, isSumReplaced = append(replaced, write), true
+		case keepsAdditions:
+			write.Delta, write.IsCommutative = &command.Addition{Amount: write.Delta.Amount, Min: math.MinInt64, Max: math.MaxInt64}, false
+			replaced = append(replaced, write)
+			sumEnd = len(replaced)
 		}
 	}
+	if keepsAdditions && !isSumReplaced {
+		return slices.Insert(replaced, sumEnd, deletion)
+	}
+	return replaced
+}
+
+// restoreExportedWrites undoes replaceExpiredSum, because a resolution must not delete a counter that a client has recreated. It
+// returns conflict with an index of the restored writes.
+func (m *multiTagTransaction) restoreExportedWrites(conflict multiTagConflict) multiTagConflict {
+	for index, part := range m.parts {
+		writes := m.exportedWrites[index]
+		if writes == nil {
+			continue
+		}
+		if index == conflict.partIndex {
+			key := part.Writes[conflict.writeIndex].Key
+			conflict.writeIndex = slices.IndexFunc(writes, func(write command.ExportedWrite) bool { return bytes.Equal(write.Key, key) })
+		}
+		part.Writes = writes
+	}
+	return conflict
 }
 
 // makeExecution returns the queue that executes m through its home.

@@ -14,7 +14,7 @@ import (
 // Outcome is the result of a resolution.
 type Outcome string
 
-// The values of Outcome. The conflict stays open after the last seven.
+// The values of Outcome. The conflict stays open after all but the first four.
 const (
 	OutcomeApplied   Outcome = "applied"
 	OutcomeDiscarded Outcome = "discarded"
@@ -26,6 +26,8 @@ const (
 	OutcomeNotInteger Outcome = "not_integer"
 	// OutcomeCounterChanged means that a merged or removed transaction would replace a counter that may have been added to since.
 	OutcomeCounterChanged Outcome = "counter_changed"
+	// OutcomeValueUnknown means that the conflict has ReasonValueUnknown, or that the export does not tell whether an addition had its own ttl.
+	OutcomeValueUnknown Outcome = "value_unknown"
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
 	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
@@ -170,7 +172,7 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
-var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeRetried, OutcomePartsMissing, OutcomeRestored}
+var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeValueUnknown, OutcomeRetried, OutcomePartsMissing, OutcomeRestored}
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
@@ -191,6 +193,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeNotInteger, nil
 	case command.StatusCounterChanged:
 		return OutcomeCounterChanged, nil
+	case command.StatusValueUnknown:
+		return OutcomeValueUnknown, nil
 	case command.StatusRequestIDReused:
 		return OutcomeRetried, nil
 	case command.StatusPartsMissing:

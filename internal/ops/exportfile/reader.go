@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -135,6 +136,8 @@ func (r *reader) checkLine(l *line) error {
 		return fmt.Errorf("original_generation=%d, expected below generation=%d", l.OriginalGeneration, l.Generation)
 	case l.Add == nil && (l.Commutative || l.Min != nil || l.Max != nil), l.Add != nil && l.Delete:
 		return errors.New("min, max and commutative need add, which excludes delete")
+	case l.ExpiryOf != "" && (l.Add == nil || l.Part != part{} || !slices.Contains(expiryOriginNames, l.ExpiryOf)):
+		return fmt.Errorf("expiry_of=%.16q, expected command or counter, with add and without part", l.ExpiryOf)
 	case l.Rejected && (l.Key.Text != nil || l.Key.Binary != nil):
 		return errors.New("rejected=true, expected no key")
 	case (l.Discard != nil) != (l.Rejected && l.OriginalGeneration != 0):
@@ -225,13 +228,14 @@ func (l *line) decodeWrite(contents *lineContents, shardCount int) (err error) {
 	if l.Key.Text == nil && l.Key.Binary == nil && !hasValue && !l.Delete {
 		return nil
 	}
-	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update}
+	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update, IsValueUnknown: l.ValueUnknown}
 	write.Expiry = command.Expiry{TTL: l.TTL, ExpiresAt: command.MakeExpiry(0, l.ExpiresAt).ExpiresAt}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
 	write.SumOrigin = command.SumOrigin{Version: l.SumAfter, WasAbsent: l.SumOfAbsentKey}
 	if l.Add != nil {
 		write.Delta = &command.Addition{Amount: *l.Add, Min: *cmp.Or(l.Min, new(int64(math.MinInt64))), Max: *cmp.Or(l.Max, new(int64(math.MaxInt64)))}
 		write.IsCommutative, write.HadTTL = l.Commutative, l.HadTTL
+		write.ExpiryOrigin = command.ExpiryOrigin(max(slices.Index(expiryOriginNames, l.ExpiryOf), 0))
 	}
 	hasUnknownSum := (l.Unproven || l.Part.Term != 0) && l.Add != nil
 	if err == nil && (hasValue || !l.Delete && !hasUnknownSum) {

@@ -55,6 +55,10 @@ type line struct {
 	Max         *int64 `json:"max,omitempty"`
 	Commutative bool   `json:"commutative,omitzero"`
 	HadTTL      bool   `json:"had_ttl,omitzero"`
+	// ExpiryOf is an element of expiryOriginNames.
+	ExpiryOf string `json:"expiry_of,omitzero"`
+	// ValueUnknown is command.ExportedWrite.IsValueUnknown.
+	ValueUnknown bool `json:"value_unknown,omitzero"`
 	// SumAfter and SumOfAbsentKey are the fields of the write's command.SumOrigin.
 	SumAfter       base.Version `json:"sum_after,omitzero"`
 	SumOfAbsentKey bool         `json:"sum_of_absent_key,omitzero"`
@@ -72,6 +76,8 @@ type line struct {
 	transactionRules
 	Origin
 }
+
+var expiryOriginNames = []string{command.ExpiryOriginUnknown: "", command.ExpiryOfCommand: "command", command.ExpiryOfCounter: "counter"}
 
 type discard struct {
 	Time   time.Time `json:"time"`
@@ -156,6 +162,7 @@ func makeLine(write *command.ExportedWrite) line {
 		result.Add, result.Commutative, result.HadTTL = new(delta.Amount), write.IsCommutative, write.HadTTL
 		result.Min, result.Max = delta.GetBounds()
 	}
+	result.ExpiryOf, result.ValueUnknown = expiryOriginNames[write.ExpiryOrigin], write.IsValueUnknown
 	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
 	if hasUnknownSum := write.Delta != nil && len(write.Value) == 0; !write.Delete && !hasUnknownSum {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))

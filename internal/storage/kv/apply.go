@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -72,10 +71,8 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 				}
 				return fmt.Errorf("shard=%d: apply index=%d: %w", shard, entry.Index, err)
 			}
-			if result.Status != command.StatusApplied || result.Replayed {
-				b.recordEffect(handle, entry.Index, "")
-			} else if result.Counters != "" {
-				b.recordEffect(handle, entry.Index, result.Counters)
+			if result.Status != command.StatusApplied || result.Replayed || result.Counters != "" {
+				b.recordEffect(handle, entry.Index, &result)
 			}
 			b.sealChanges(handle, entry.Index)
 		}
@@ -238,7 +235,11 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
-	transaction := b.describeCommand(handle, version)
+	var transaction *command.Reapplication
+	singleWrite := b.classifySingleWrite()
+	if singleWrite == 0 {
+		transaction = b.describeCommand(handle, version)
+	}
 	result, err := b.evaluateAdditions(handle, version)
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
@@ -252,7 +253,9 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	}
 	result.Version = version
 	b.completeCommand(handle, transaction, result)
-	if err := b.recordTransaction(handle, transaction, func() error { return b.performWrites(handle, version, conditions) }); err != nil {
+	b.singleWrite = singleWrite
+	err = b.recordTransaction(handle, transaction, func() error { return b.performWrites(handle, version, conditions) })
+	if b.singleWrite = 0; err != nil {
 		return command.Result{}, err
 	}
 	return result, nil
@@ -313,26 +316,43 @@ func (b *Batch) readData(handle *shardHandle, key []byte) ([]byte, error) {
 	return b.readValue(b.key)
 }
 
+// noRejectionRecord is, from version.V6 on, the effect of an entry that wrote nothing and gave no client a final failure.
+const noRejectionRecord = "\x00"
+
 // recordEffect stores what the entry at index does not tell by itself: its sums or, without any, that it wrote nothing.
 // An addition may inherit an expiry. So if any write has one, those of all writes follow, and then appendSumCount.
-func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, sums command.Counters) {
-	b.key = schema.AppendIndexKey(b.key[:0], schema.KindNoEffect, handle.Shard, index)
-	b.value = append(b.value[:0], sums...)
-	if sums != "" && slices.ContainsFunc(b.expiries, func(e schema.Expiry) bool { return e.Deadline != 0 }) {
-		for _, expiry := range b.expiries {
-			b.value = codec.AppendUint64(codec.AppendUint64(b.value, expiry.Deadline), expiry.ExpiresAt)
+func (b *Batch) recordEffect(handle *shardHandle, index base.LogIndex, result *command.Result) {
+	b.key, b.value = schema.AppendIndexKey(b.key[:0], schema.KindNoEffect, handle.Shard, index), b.value[:0]
+	switch result.Status {
+	case command.StatusApplied, command.StatusKeyLocked, command.StatusShardLocked, command.StatusWritesHeld:
+		if result.Status == command.StatusApplied && !result.Replayed {
+			b.value = b.appendSums(b.value, result.Counters)
+		} else if b.store.hasVersion6.Load() {
+			b.value = append(b.value, noRejectionRecord...)
 		}
-		b.value = appendSumCount(b.value, len(sums)/wordSize)
+	default:
 	}
 	b.writes.Set(b.key, b.value, nil)
 	handle.noEffectFirst, handle.noEffectLast = cmp.Or(handle.noEffectFirst, index), index
+}
+
+func (b *Batch) appendSums(buffer []byte, sums command.Counters) []byte {
+	if buffer = append(buffer, sums...); !b.hasStoredExpiry() {
+		return buffer
+	}
+	for _, expiry := range b.expiries {
+		buffer = codec.AppendUint64(codec.AppendUint64(buffer, expiry.Deadline), expiry.ExpiresAt)
+	}
+	return appendSumCount(buffer, len(sums)/wordSize)
 }
 
 // Effect is the outcome of an applied normal entry.
 type Effect struct {
 	// HasWritten is unset if the command failed, or repeated a request ID.
 	HasWritten bool
-	Sums       command.Counters
+	// MayBeRejection is set if the command failed with a final result. Below version.V6 it is set whenever HasWritten is not.
+	MayBeRejection bool
+	Sums           command.Counters
 	// Expiries, unless it is nil, is parallel to the command's writes and replaces their own.
 	Expiries []command.Expiry
 	// Installed is set if the entry has installed a part of a job. Only the last one also has HasWritten.
@@ -354,7 +374,11 @@ func (s *Store) ReadEffect(shard base.ShardID, index base.LogIndex) (Effect, err
 		return Effect{HasWritten: true}, nil
 	}
 	value, found, err := s.engine.Get(schema.AppendIndexKey(nil, schema.KindNoEffect, shard, index), nil)
-	effect := Effect{HasWritten: !found || len(value) > 0, Sums: command.Counters(value)}
+	mayBeRejection := found && len(value) == 0
+	if string(value) == noRejectionRecord {
+		value = nil
+	}
+	effect := Effect{HasWritten: !found || len(value) > 0, MayBeRejection: mayBeRejection, Sums: command.Counters(value)}
 	if err == nil {
 		effect.Installed, err = s.readInstalledPart(&record, index)
 	}

@@ -30,6 +30,8 @@ type Batch struct {
 	epoch base.Epoch
 	// writtenIntent is set while its part is being written.
 	writtenIntent *transaction.Intent
+	// singleWrite describes the command of a client while its write is performed.
+	singleWrite singleWriteKind
 	// needsResults is set if the caller of Apply receives the result of entry.
 	needsResults bool
 	// reappliedRewinds are the dropped restores and reverts that entry has completed so far. They lack their Commit.

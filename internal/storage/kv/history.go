@@ -119,6 +119,9 @@ const (
 	recordedBit     = 1 << 7
 )
 
+// singleWriteShift is the position of a singleWriteKind in that byte, from version.V6 on.
+const singleWriteShift = 4
+
 func (k changeKind) isOnlyExported() bool { return k >= changeCondition }
 
 // change says that key was written or deleted in epoch. One without a key starts the epoch, or names the version
@@ -133,6 +136,8 @@ type change struct {
 	isReapplied bool
 	// isRecorded is set if a changeTransaction follows that covers the change.
 	isRecorded bool
+	// singleWrite is zero unless the change is all that the command of a client has written.
+	singleWrite singleWriteKind
 	// The remaining fields are set only if key is empty.
 	version base.Version
 	// listsAllWrites is set from cluster version 3 on. An older binary lists only the first command of an epoch, and only
@@ -147,7 +152,7 @@ func (c *change) provesListedRewinds() bool { return c.listsRewinds || c.kind !=
 
 func appendChange(buffer []byte, c change) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, c.epoch), c.hasUndo || c.listsAllWrites)
-	buffer[len(buffer)-1] |= byte(c.kind) << 1
+	buffer[len(buffer)-1] |= byte(c.kind)<<1 | byte(c.singleWrite)<<singleWriteShift
 	if c.listsRewinds {
 		buffer[len(buffer)-1] |= listsRewindsBit
 	}
@@ -163,7 +168,7 @@ func appendChange(buffer []byte, c change) []byte {
 
 func readChange(reader *codec.Reader) change {
 	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
-	flag, kind, isRecorded := flaggedKind&1 != 0, changeKind(flaggedKind%listsRewindsBit>>1), flaggedKind&recordedBit != 0
+	flag, kind, isRecorded := flaggedKind&1 != 0, changeKind(flaggedKind%(1<<singleWriteShift)>>1), flaggedKind&recordedBit != 0
 	if kind > changeParts {
 		reader.Fail()
 	}
@@ -171,7 +176,8 @@ func readChange(reader *codec.Reader) change {
 		version := base.Version(reader.ReadUvarint())
 		return change{epoch: epoch, version: version, listsAllWrites: flag, listsRewinds: flaggedKind&listsRewindsBit != 0, isRecorded: isRecorded}
 	}
-	return change{epoch: epoch, hasUndo: flag, key: key, kind: kind, isRecorded: isRecorded}
+	singleWrite := singleWriteKind(flaggedKind % listsRewindsBit >> singleWriteShift)
+	return change{epoch: epoch, hasUndo: flag, key: key, kind: kind, isRecorded: isRecorded, singleWrite: singleWrite}
 }
 
 // RaiseVersion passes on the cluster version. It is safe on any goroutine.
@@ -184,6 +190,9 @@ func (s *Store) RaiseVersion(clusterVersion version.Version) {
 	}
 	if clusterVersion >= version.V5 {
 		s.hasVersion5.Store(true)
+	}
+	if clusterVersion >= version.V6 {
+		s.hasVersion6.Store(true)
 	}
 }
 
@@ -305,7 +314,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	if b.command.IsExpiration && b.store.hasVersion4.Load() {
 		kind = changeExpiration
 	}
-	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind})
+	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind, singleWrite: b.singleWrite})
 	if !hasUndo && stored.Exists() {
 		b.keepIntermediateValue(handle, write.Key, replaced.Version, stored)
 	}

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -10,12 +11,39 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// The keys of a command do not tell which writes were additions, so from version.V5 on the history records such a transaction
-// in its exported form. It can then be exported by itself, with its deltas, when no log entry is left. That also needs the
-// values that were replaced within the epoch, so an epoch keeps those from its first recorded transaction on.
+// The changed keys do not tell which writes were additions, nor what a command wrote first to a key that it wrote twice. So the
+// history records a transaction in its exported form, unless it has a singleWriteKind. Under version.V5 it records only those with
+// an addition. An export also needs the values that were replaced within the epoch, so an epoch keeps those from its first
+// recorded transaction on.
 
 // maxRecordedValueSize covers every counter. A record omits a longer value, and an export finds it by its key and version.
 const maxRecordedValueSize = 20
+
+// singleWriteKind is the condition of a client's command that is one put or delete, with no condition on another key. With the
+// changed key it describes that command completely. It is zero for any other command, and below version.V6.
+type singleWriteKind uint8
+
+const (
+	singleWriteUnconditional singleWriteKind = iota + 1
+	singleWriteIfAbsent
+	singleWriteIfVersion
+)
+
+// classifySingleWrite must precede evaluateAdditions.
+func (b *Batch) classifySingleWrite() singleWriteKind {
+	switch c := &b.command; {
+	case len(c.Writes) != 1 || c.Writes[0].Add != nil || !b.store.hasVersion6.Load() || command.IsRewindRequestID(c.RequestID):
+		return 0
+	case len(c.Conditions) == 0:
+		return singleWriteUnconditional
+	case len(c.Conditions) > 1 || !bytes.Equal(c.Conditions[0].Key, c.Writes[0].Key):
+		return 0
+	case c.Conditions[0].Version == 0:
+		return singleWriteIfAbsent
+	default:
+		return singleWriteIfVersion
+	}
+}
 
 // epochSummary describes the changes of an epoch that this process has started. It is not stored, and the zero value is always valid.
 type epochSummary struct {
@@ -45,14 +73,31 @@ func (b *Batch) recordTransaction(handle *shardHandle, transaction *command.Reap
 	if err := handle.performRecordedWrites(performWrites); err != nil {
 		return err
 	}
-	for index := range transaction.Writes {
-		if write := &transaction.Writes[index]; len(write.Value) > maxRecordedValueSize {
-			write.Value = nil
-		}
-	}
+	omitStoredValues(transaction.Writes, b.store.hasVersion6.Load())
 	b.value = command.AppendStoredReapplication(b.value[:0], transaction)
 	handle.recordChange(change{epoch: b.epoch, key: b.value, kind: changeTransaction})
 	return nil
+}
+
+// omitStoredValues gives writes the form of a record. A key and a version identify only the last write of a transaction to that key, so
+// the earlier ones keep their values.
+func omitStoredValues(writes []command.ExportedWrite, hasVersion6 bool) {
+	if hasVersion6 && slices.ContainsFunc(writes, isOmittedPut) {
+		command.MarkOverwrittenPuts(writes)
+	}
+	for index := range writes {
+		write := &writes[index]
+		if isOmittedPut(*write) && !write.IsOverwritten {
+			write.Value = nil
+		}
+		if !hasVersion6 {
+			write.ExpiryOrigin = command.ExpiryOriginUnknown
+		}
+	}
+}
+
+func isOmittedPut(write command.ExportedWrite) bool {
+	return !write.IsCondition && !write.Delete && (len(write.Value) == 0 || len(write.Value) > maxRecordedValueSize)
 }
 
 // recordParts follows an entry that has written parts of multi-tag transactions. Each has a commit record.
@@ -70,14 +115,15 @@ func (r *shardRecord) performRecordedWrites(performWrites func() error) error {
 	return err
 }
 
-// describeCommand returns the argument of recordTransaction for b.command. It must precede evaluateAdditions, and
-// completeCommand must follow that.
+// describeCommand returns the argument of recordTransaction for b.command, which has no singleWriteKind. It must precede
+// evaluateAdditions, and completeCommand must follow that.
 func (b *Batch) describeCommand(handle *shardHandle, version base.Version) *command.Reapplication {
-	if b.command.CountAdditions() == 0 || !b.recordsTransactions(handle) {
+	hasAddition := b.command.CountAdditions() > 0
+	if !b.recordsTransactions(handle) || !hasAddition && (!b.store.hasVersion6.Load() || command.IsRewindRequestID(b.command.RequestID)) {
 		return nil
 	}
 	transaction := &command.Reapplication{Version: version, Writes: b.command.ListExportedWrites(version)}
-	transaction.IsCommand = true
+	transaction.IsCommand, transaction.IsUnconditional = true, len(b.command.Conditions) == 0 && !hasAddition
 	return transaction
 }
 
@@ -87,14 +133,24 @@ func (b *Batch) completeCommand(handle *shardHandle, transaction *command.Reappl
 		return
 	}
 	command.SetSums(transaction.Writes, result.Counters)
-	for index, expiry := range b.expiries {
-		write := &transaction.Writes[index]
-		write.Expiry = handle.clock.expiry.describeExpiry(expiry)
-		write.IsCommutative = write.IsCommutative && !write.Expiry.IsSet() // A sum inherits the ttl of its counter.
-	}
+	command.SetStoredExpiries(transaction.Writes, b.describeStoredExpiries(handle))
 	if len(b.command.RequestID) > 0 {
 		transaction.Requests = []command.RequestRecord{{RequestID: b.command.RequestID, Fingerprint: command.ComputeFingerprint(b.entry.Data), Result: result}}
 	}
+}
+
+// describeStoredExpiries returns the Effect.Expiries of the entry that is being applied.
+func (b *Batch) describeStoredExpiries(handle *shardHandle) (expiries []command.Expiry) {
+	if b.hasStoredExpiry() {
+		for _, expiry := range b.expiries {
+			expiries = append(expiries, handle.clock.expiry.describeExpiry(expiry))
+		}
+	}
+	return expiries
+}
+
+func (b *Batch) hasStoredExpiry() bool {
+	return slices.ContainsFunc(b.expiries, func(expiry schema.Expiry) bool { return expiry.Deadline != 0 })
 }
 
 // describeReapplication returns the argument of recordTransaction for the installed part. A job, a restore and a revert have no delta.

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,46 +17,66 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// additionLog is a random log in which some commands have an addition. Every command succeeds.
-type additionLog struct {
+// commandLog is a random log in which every command succeeds. A command can write a key several times.
+type commandLog struct {
 	entries []raft.Entry
-	// states has the keys after each entry, and additions the exported form of each command with an addition.
-	states    []map[string]string
-	additions map[base.Version][]command.ExportedWrite
+	// states has the keys after each entry, and commands the exported form of each.
+	states   []map[string]string
+	commands map[base.Version]*command.Reapplication
 }
 
-func drawAdditionLog(random *rand.Rand) additionLog {
-	log, epoch := additionLog{additions: map[base.Version][]command.ExportedWrite{}}, base.Epoch(1)
-	state, counters, additionShare := map[string]string{}, map[string]int64{}, random.IntN(10)
+func drawCommandLog(random *rand.Rand) commandLog {
+	log, epoch := commandLog{commands: map[base.Version]*command.Reapplication{}}, base.Epoch(1)
+	state, versions, counters, additionShare := map[string]string{}, map[string]base.Version{}, map[string]int64{}, random.IntN(10)
+	drawKey := func() []byte { return fmt.Append(nil, "key\x00", random.IntN(8)) }
 	for index := range 120 {
 		next, entryVersion := command.Command{RequestID: fmt.Append(nil, index)}, base.ComputeVersion(1, base.LogIndex(index+1))
-		for range 1 + random.IntN(3) {
-			key := fmt.Append(nil, "key\x00", random.IntN(8))
-			if command.FindLastWrite(next.Writes, key) == nil {
-				write := command.Write{Key: key, Value: bytes.Repeat(next.RequestID, [...]int{0, 1, 15, 200}[random.IntN(4)])}
-				if state[string(key)] = string(write.Value); random.IntN(4) == 0 {
-					write.Value, write.Delete = nil, true
-					delete(state, string(key))
-				}
-				next.Writes = append(next.Writes, write)
-			}
+		key := drawKey()
+		if random.IntN(4) == 0 {
+			next.Conditions = []command.Condition{{Key: key, Version: versions[string(key)]}}
 		}
+		for writeIndex := range 1 + random.IntN(2)*random.IntN(4) {
+			if random.IntN(3) == 0 {
+				key = drawKey()
+			}
+			write := command.Write{Key: key, Value: bytes.Repeat(fmt.Append(nil, index, writeIndex), [...]int{0, 1, 15, 200}[random.IntN(4)])}
+			if state[string(key)], versions[string(key)] = string(write.Value), entryVersion; random.IntN(4) == 0 {
+				write.Value, write.Delete, versions[string(key)] = nil, true, 0
+				delete(state, string(key))
+			}
+			next.Writes = append(next.Writes, write)
+		}
+		var sums command.Counters
 		if key := fmt.Sprint("counter", random.IntN(2)); random.IntN(10) <= additionShare {
 			addition := &command.Addition{Amount: random.Int64N(100), Min: -5, Max: 1 << 20}
 			next.Writes, counters[key] = append(next.Writes, command.Write{Key: []byte(key), Add: addition}), counters[key]+addition.Amount
-			state[key], log.additions[entryVersion] = fmt.Sprint(counters[key]), next.ListExportedWrites(entryVersion)
-			command.SetSums(log.additions[entryVersion], command.MakeCounters(counters[key]))
+			state[key], sums = fmt.Sprint(counters[key]), command.MakeCounters(counters[key])
 		}
+		exported := &command.Reapplication{Writes: next.ListExportedWrites(entryVersion)}
+		exported.IsCommand, exported.IsUnconditional = true, len(next.Conditions) == 0 && sums == ""
+		command.SetSums(exported.Writes, sums)
+		command.SetStoredExpiries(exported.Writes, nil)
 		epoch += base.Epoch(random.IntN(10) / 9)
 		log.entries = append(log.entries, raft.Entry{Index: base.LogIndex(index + 1), Term: 1, Epoch: epoch, Data: command.AppendCommand(nil, &next)})
-		log.states = append(log.states, maps.Clone(state))
+		log.states, log.commands[entryVersion] = append(log.states, maps.Clone(state)), exported
 	}
 	return log
 }
 
+// mayBeMerged reports whether the command at index has one write, and shares its key and epoch with another such command.
+func (l *commandLog) mayBeMerged(index int) bool {
+	getWrites := func(entry raft.Entry) []command.ExportedWrite {
+		return l.commands[base.ComputeVersion(1, entry.Index)].Writes
+	}
+	own := l.entries[index]
+	return len(getWrites(own)) == 1 && slices.ContainsFunc(l.entries, func(other raft.Entry) bool {
+		return other.Index != own.Index && other.Epoch == own.Epoch && len(getWrites(other)) == 1 && bytes.Equal(getWrites(other)[0].Key, getWrites(own)[0].Key)
+	})
+}
+
 // requireExport checks the pieces that follow the first startCount entries. Only the last unit of a removal has another version.
-func (l *additionLog) requireExport(t *testing.T, startCount int, pieces []command.Reapplication) {
-	state, exported, requestCount := map[string]string{}, map[base.Version][]command.ExportedWrite{}, 0
+func (l *commandLog) requireExport(t *testing.T, startCount int, pieces []command.Reapplication) {
+	state, exported, requestCount := map[string]string{}, map[base.Version]*command.Reapplication{}, 0
 	if startCount > 0 {
 		state = maps.Clone(l.states[startCount-1])
 	}
@@ -63,28 +84,36 @@ func (l *additionLog) requireExport(t *testing.T, startCount int, pieces []comma
 	for _, piece := range pieces {
 		requestCount += len(piece.Requests)
 		for _, write := range piece.Writes {
-			if state[string(write.Key)] = string(write.Value); write.Delete {
-				delete(state, string(write.Key))
-			}
+			applyExportedWrite(state, &write)
 			if piece.IsCommand {
-				exported[write.Version] = append(exported[write.Version], write)
+				whole := cmp.Or(exported[write.Version], &command.Reapplication{})
+				whole.IsCommand, whole.IsUnconditional, whole.IsMerged, write.IsOverwritten = true, piece.IsUnconditional, piece.IsMerged, false
+				whole.Writes, exported[write.Version] = append(whole.Writes, write), whole
 			}
 		}
 	}
 	require.Equal(t, l.states[len(l.states)-1], state)
 	require.Equal(t, len(l.entries)-startCount, requestCount)
-	for entryVersion, writes := range l.additions {
-		if entryVersion > base.ComputeVersion(1, base.LogIndex(startCount)) {
-			expected, actual := command.Reapplication{Writes: writes}, command.Reapplication{Writes: exported[entryVersion]}
-			require.Equal(t, command.AppendReapplication(nil, &expected), command.AppendReapplication(nil, &actual), "version=%d", entryVersion)
+	for index := startCount; index < len(l.entries); index++ {
+		if entryVersion := base.ComputeVersion(1, l.entries[index].Index); exported[entryVersion] != nil || !l.mayBeMerged(index) {
+			require.NotNil(t, exported[entryVersion], "version=%d", entryVersion)
+			require.Equal(t, command.AppendReapplication(nil, l.commands[entryVersion]), command.AppendReapplication(nil, exported[entryVersion]), "version=%d", entryVersion)
 		}
 	}
 }
 
-func TestHistoryHasEachAdditionAsItsTransaction(t *testing.T) {
+func applyExportedWrite(state map[string]string, write *command.ExportedWrite) {
+	if write.Delete {
+		delete(state, string(write.Key))
+	} else if !write.IsCondition {
+		state[string(write.Key)] = string(write.Value)
+	}
+}
+
+func TestHistoryHasEachCommandAsItsTransaction(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		log := drawAdditionLog(random)
+		log := drawCommandLog(random)
 		store := buildVersionedStore(t, version.Latest, log.entries[:1+random.IntN(len(log.entries))])
 		reinstallShard(t, store) // That forgets the epochSummary.
 		(&promotedLog{t: t, entries: log.entries}).applyTo(store)
@@ -110,6 +139,58 @@ func TestHistoryHasEachAdditionAsItsTransaction(t *testing.T) {
 		removed, err := view.ReadRemovedPart(2, 0)
 		require.NoError(t, err)
 		log.requireExport(t, retainedCount, removed.Pieces)
+		require.NoError(t, view.Close())
+	}
+}
+
+// Each last write of a key in a unit is that of its command, or says that it may not be.
+func TestHistoryOfVersion5MarksUnknownValues(t *testing.T) {
+	unknownCount := 0
+	for seed := range uint64(50) {
+		log := drawCommandLog(rand.New(rand.NewPCG(seed, 0)))
+		store := buildVersionedStore(t, version.V5, log.entries)
+		store.RaiseVersion(version.V6)
+		startRemoval(t, log.entries, 1).completeRemoval(store)
+		view, err := store.OpenView(0)
+		require.NoError(t, err)
+		removed, err := view.ReadRemovedPart(2, 0)
+		require.NoError(t, err)
+		for _, piece := range removed.Pieces {
+			for index := 0; index < len(piece.Writes) && !piece.IsCommand; index++ {
+				write := &piece.Writes[index]
+				if write.IsCondition {
+					continue
+				}
+				sameKey := slices.DeleteFunc(slices.Clone(log.commands[write.Version].Writes), func(other command.ExportedWrite) bool { return !bytes.Equal(other.Key, write.Key) })
+				if last := sameKey[len(sameKey)-1]; write.IsValueUnknown {
+					require.Greater(t, len(sameKey), 1)
+					unknownCount++
+				} else {
+					require.Equal(t, []any{last.Delete, string(last.Value)}, []any{write.Delete, string(write.Value)}, "seed=%d version=%d", seed, write.Version)
+				}
+			}
+		}
+		require.NoError(t, view.Close())
+	}
+	require.Positive(t, unknownCount)
+}
+
+// A replica of version.V5 decodes the history in an image, and the pieces in a step of a removal.
+func TestVersion5WritesNoHistoryOfVersion6(t *testing.T) {
+	for seed := range uint64(20) {
+		log := drawCommandLog(rand.New(rand.NewPCG(seed, 0)))
+		store := buildVersionedStore(t, version.V5, log.entries)
+		startRemoval(t, log.entries, 1).completeRemoval(store)
+		view, err := store.OpenView(0)
+		require.NoError(t, err)
+		removed, err := view.ReadRemovedPart(2, 0)
+		require.NoError(t, err)
+		for _, piece := range removed.Pieces {
+			require.Equal(t, piece.HasDelta(), piece.IsCommand)
+			require.False(t, slices.ContainsFunc(piece.Writes, func(write command.ExportedWrite) bool {
+				return write.IsOverwritten || write.IsValueUnknown || write.ExpiryOrigin != command.ExpiryOriginUnknown
+			}))
+		}
 		require.NoError(t, view.Close())
 	}
 }

@@ -85,7 +85,7 @@ func (r *unitReader) readEpoch() (items []removalItem, _ error) {
 	}
 	for index := range items {
 		if item := &items[index]; item.unit <= r.mergedVersion {
-			item.unit, item.isMerged = r.mergedVersion, true
+			item.unit, item.isMerged, item.singleWrite = r.mergedVersion, true, 0
 		}
 		items[index].epoch = first.epoch
 	}
@@ -327,11 +327,13 @@ func (r *unitReader) exportWrite(item *removalItem, readsValue bool) (write comm
 	}
 	return command.ExportedWrite{
 		Write:   command.Write{Key: item.key, Value: location.Body, Delete: location.Version == 0, Expiry: record.clock.expiry.describeExpiry(location.Expiry)},
-		Version: cmp.Or(location.Version, item.version), SumOrigin: location.SumOrigin,
+		Version: cmp.Or(location.Version, item.version), SumOrigin: location.SumOrigin, IsUpdate: item.singleWrite == singleWriteIfVersion,
+		// A delete leaves the intermediate value of an earlier put with its version.
+		IsValueUnknown: item.isRepeated && item.intermediateVersion != 0 && location.Version != 0,
 	}, location, err
 }
 
 // needsValue reports whether write is a put whose value a recorded transaction or a stored piece omits. A part has its values.
 func needsValue(write *command.ExportedWrite, part *command.ExportedPart) bool {
-	return !part.IsSet() && !write.IsCondition && !write.Delete && len(write.Value) == 0
+	return !part.IsSet() && !write.IsCondition && !write.Delete && !write.IsOverwritten && len(write.Value) == 0
 }

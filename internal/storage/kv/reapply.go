@@ -51,7 +51,7 @@ func (b *Batch) applyReapplication(handle *shardHandle, exported *command.Reappl
 			return command.Result{Status: command.StatusWritesHeld}, err
 		}
 	}
-	b.expiries = b.expiries[:0]                  // The effect of the entry has only its sums.
+	b.expiries = b.expiries[:0]                  // Only a resolution adds any to the effect of the entry.
 	result.Status = command.StatusDeletesUnknown // A shard keeps no evidence for an earlier generation.
 	err = (&reapplyShard{b, handle, b.entry.Term}).runTransaction(exported, b.entry.Index, func(transaction reapplyTransaction) (err error) {
 		if exported.Action == command.ReapplyRelease {
@@ -208,7 +208,14 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 			return err
 		}
 	}
-	return s.batch.recordTransaction(s.handle, s.batch.describeReapplication(part), func() error { return s.storeContents(part, requests) })
+	recorded := s.batch.describeReapplication(part)
+	return s.batch.recordTransaction(s.handle, recorded, func() error {
+		if err := s.storeContents(part, requests); err != nil || recorded == nil || !part.NeedsStoredExpiries() {
+			return err
+		}
+		command.SetStoredExpiries(recorded.Writes, s.batch.describeStoredExpiries(s.handle))
+		return nil
+	})
 }
 
 func (s *reapplyShard) recordForcedDeletes(part *command.Reapplication) error {
@@ -223,10 +230,8 @@ func (s *reapplyShard) recordForcedDeletes(part *command.Reapplication) error {
 
 // storeContents cannot fail if the keys of part have just been read.
 func (s *reapplyShard) storeContents(part *command.Reapplication, requests reappliedRequests) error {
-	for index := range part.Writes {
-		if err := s.performWrite(&part.Writes[index], part.Action); err != nil {
-			return err
-		}
+	if err := s.performWrites(part); err != nil {
+		return err
 	}
 	isVersion2 := part.Legacy != nil && part.Generation == 0
 	hasOldVersion := slices.ContainsFunc(part.Writes, func(write command.ExportedWrite) bool {
@@ -243,6 +248,24 @@ func (s *reapplyShard) storeContents(part *command.Reapplication, requests reapp
 		}
 	}
 	s.storeRequests(part.Requests, requests)
+	return nil
+}
+
+// performWrites fills Batch.expiries if the effect of the entry needs them.
+func (s *reapplyShard) performWrites(part *command.Reapplication) error {
+	needsExpiries := part.NeedsStoredExpiries()
+	for index := range part.Writes {
+		if err := s.performWrite(&part.Writes[index], part.Action); err != nil {
+			return err
+		}
+		if needsExpiries {
+			stored, err := s.batch.readHeader(s.handle, part.Writes[index].Key)
+			if err != nil {
+				return err
+			}
+			s.batch.expiries = append(s.batch.expiries, stored.Expiry)
+		}
+	}
 	return nil
 }
 

@@ -59,6 +59,8 @@ type RemovalPlanner struct {
 	transactions transactionUndo
 	// nextRequest is the engine key at which the deletion of request IDs continues.
 	nextRequest []byte
+	// hasVersion6 is unset if a replica may not decode command.ExportedWrite.IsValueUnknown.
+	hasVersion6 bool
 }
 
 // OpenRemovalPlanner starts at the beginning of the current phase. The caller must close the result.
@@ -71,6 +73,7 @@ func (s *Store) OpenRemovalPlanner(shard base.ShardID) (*RemovalPlanner, error) 
 	if err != nil {
 		return nil, errors.Join(s.damage.observeError(shard, err), image.Close())
 	}
+	planner.hasVersion6 = s.hasVersion6.Load()
 	return planner, nil
 }
 
@@ -121,6 +124,11 @@ func (p *RemovalPlanner) addPart(step *command.RemovalStep, remainingSize *int) 
 	page, err := p.reader.ReadPage(*remainingSize)
 	if err != nil {
 		return err
+	}
+	for index := 0; index < len(page.Pieces) && !p.hasVersion6; index++ {
+		for writeIndex := range page.Pieces[index].Writes {
+			page.Pieces[index].Writes[writeIndex].IsValueUnknown = false
+		}
 	}
 	step.Part = &command.RemovalPart{
 		Generation: p.set.Generation, LastVersion: p.set.LastVersion, Index: p.set.PartCount,

@@ -19,6 +19,7 @@ func (s *Store) OpenOverlay() (*Store, error) {
 		overlay.hasVersion3.Store(s.hasVersion3.Load())
 		overlay.hasVersion4.Store(s.hasVersion4.Load())
 		overlay.hasVersion5.Store(s.hasVersion5.Load())
+		overlay.hasVersion6.Store(s.hasVersion6.Load())
 	}
 	return overlay, err
 }

@@ -26,8 +26,12 @@ type removalItem struct {
 	request    *command.RequestRecord
 	// intermediateVersion, unless it is zero, is that of the write, which a later segment of epoch has replaced.
 	intermediateVersion base.Version
+	// isRepeated is set if the last command which wrote key did so more than once.
+	isRepeated bool
 	// isMerged is set if the unit covers several epochs.
 	isMerged bool
+	// singleWrite is zero unless the unit is one command of that kind.
+	singleWrite singleWriteKind
 	// transaction is nil unless the history records the unit. write or request then points into it, and key is nil.
 	transaction *command.Reapplication
 	write       *command.ExportedWrite
@@ -36,6 +40,7 @@ type removalItem struct {
 // makePiece returns the unit of i without its contents.
 func (i *removalItem) makePiece() command.Reapplication {
 	piece := command.Reapplication{Version: i.unit}
+	piece.IsCommand, piece.IsUnconditional = i.singleWrite != 0, i.singleWrite == singleWriteUnconditional
 	if i.transaction != nil {
 		piece.ReapplicationRules = i.transaction.ReapplicationRules
 	}
@@ -55,6 +60,10 @@ type unitBuilder struct {
 	// keys are distinct, and lastWriters has the index of the last command that wrote each.
 	keys        [][]byte
 	lastWriters map[string]int
+	// isRepeatedByKey has that field of a removalItem.
+	isRepeatedByKey map[string]bool
+	// singleWrites has, by its version, the kind of each command with one that no other command of its unit precedes.
+	singleWrites map[base.Version]singleWriteKind
 	// conditions have the index of their command.
 	conditions []unitCondition
 	// expiredKeys have expired before any command wrote them.
@@ -70,7 +79,7 @@ type unitCondition struct {
 }
 
 func newUnitBuilder() *unitBuilder {
-	return &unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}}
+	return &unitBuilder{lastWriters: map[string]int{}, expiredKeys: map[string]bool{}, isRepeatedByKey: map[string]bool{}, singleWrites: map[base.Version]singleWriteKind{}}
 }
 
 // addChange omits an expiration, which the promoted shard repeats by itself.
@@ -94,7 +103,9 @@ func (u *unitBuilder) addChange(c change) {
 		return
 	}
 	if !isWritten {
-		u.keys = append(u.keys, c.key)
+		u.keys, u.singleWrites[u.version] = append(u.keys, c.key), c.singleWrite
+	} else {
+		u.isRepeatedByKey[string(c.key)] = u.versions[previous] == u.version
 	}
 	if u.keyCount == 1 {
 		u.writerVersions = append(u.writerVersions, u.version)
@@ -115,7 +126,7 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 	items := make([]removalItem, 0, len(u.keys)+len(requests))
 	for _, key := range u.keys {
 		writer := u.lastWriters[string(key)]
-		items = append(items, removalItem{unit: u.versions[u.findRoot(writer)], version: u.versions[writer], key: key})
+		items = append(items, removalItem{unit: u.versions[u.findRoot(writer)], version: u.versions[writer], key: key, isRepeated: u.isRepeatedByKey[string(key)]})
 	}
 	isListed := map[unitCondition]bool{}
 	for _, condition := range u.conditions {
@@ -147,8 +158,21 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 	if !u.isInexact {
 		orderRewindEnds(items[keyItemCount:])
 		slices.SortStableFunc(items, func(a, b removalItem) int { return cmp.Compare(a.unit, b.unit) })
+		u.markSingleWrites(items)
 	}
 	return items
+}
+
+// markSingleWrites sets that field of the items whose unit is one such command.
+func (u *unitBuilder) markSingleWrites(items []removalItem) {
+	for index := range items {
+		if request := items[index].request; request != nil && request.Result.Version != items[index].unit {
+			delete(u.singleWrites, items[index].unit) // orderRewindEnds has moved it.
+		}
+	}
+	for index := range items {
+		items[index].singleWrite = u.singleWrites[items[index].unit]
+	}
 }
 
 // addExpiredRequests adds the elements of rewindRequests that remembered lacks. Both are of one epoch. Like remembered,

@@ -49,8 +49,8 @@ type Store struct {
 	windowSeconds uint32
 	filterBudget  filterBudget
 	damage        damageSet
-	// hasVersion3 to hasVersion5 are set once the cluster version allows the formats of that version.
-	hasVersion3, hasVersion4, hasVersion5 atomic.Bool
+	// hasVersion3 to hasVersion6 are set once the cluster version allows the formats of that version.
+	hasVersion3, hasVersion4, hasVersion5, hasVersion6 atomic.Bool
 	// isFeedEnabled is the last argument of SetFeedEnabled.
 	isFeedEnabled atomic.Bool
 	// mayNeedExpiry is set once the record of any shard needs PollExpiry.

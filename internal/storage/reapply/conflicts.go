@@ -13,6 +13,7 @@ var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, e
 	(*Transaction).checkLostRecords,
 	(*Transaction).checkEarlierConflicts,
 	(*Transaction).checkRequests,
+	(*Transaction).checkUnknownValues,
 	(*Transaction).checkKeys,
 	(*Transaction).checkSupersededWrites,
 	(*Transaction).checkShard,
@@ -141,7 +142,7 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 		switch state, err := t.records.loadKeyState(write.Key, current); {
 		case err != nil:
 			return 0, err
-		case state.isRenumbered && state.unconfirmedCount == 0 && write.HadTTL && (write.Delete || t.isCommutative(write)):
+		case state.isRenumbered && state.unconfirmedCount == 0 && write.HadTTL && (write.Delete || current == 0 || t.isCommutative(write)):
 			if current != 0 { // Concurrent additions have no order, and a value with a ttl stores no SumOrigin.
 				return 0, nil
 			}

@@ -9,14 +9,22 @@ import (
 // The additions of a part return as deltas, and no export has an expiry. So each says whether its counter had a ttl. If the shard's
 // value differs in that, and no client has changed it, one of the sites has expired the value:
 //   - The old site, before the addition. The value is then removed first.
-//   - The promoted site, after it. The sum would have expired at the same time, so the sender replaces the addition by a delete.
+//   - The promoted site, after it. The sum would have expired at the same time, so the sender surrounds the additions with deletes.
+//
+// A value with a ttl whose absence a part requires had likewise expired in the old site.
 
 // checkExpiredCounters takes a part without another conflict.
 func (t *Transaction) checkExpiredCounters(part *command.Reapplication) (conflict, error) {
 	if !t.context.HasExpiringKeys && !slices.ContainsFunc(part.Writes, func(write command.ExportedWrite) bool { return write.HadTTL }) {
 		return conflict{}, nil
 	}
-	for _, index := range command.ListStoredCounterWrites(part.Writes) {
+	indexes := command.ListStoredCounterWrites(part.Writes)
+	for index := range part.Writes {
+		if part.Writes[index].IsAbsent {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, index := range indexes {
 		write := &part.Writes[index]
 		current, err := t.shard.ReadValue(write.Key)
 		isDiverged := t.header.LastDiverged != 0 && current.Version >= t.header.FirstDiverged && current.Version <= t.header.LastDiverged

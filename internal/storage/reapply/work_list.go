@@ -245,6 +245,9 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if restored, err := t.checkRestoredAdditions(part, t.item.Epoch); restored.isSet() || err != nil {
 		return command.Result{Status: restored.status}, restored.isSet(), err
 	}
+	if unknown, err := t.checkUnknownResolution(part); unknown.isSet() || err != nil {
+		return command.Result{Status: unknown.status, FailedCondition: unknown.writeIndex}, unknown.isSet(), err
+	}
 	if replaced, err := t.checkReplacedCounters(part); replaced.isSet() || err != nil {
 		return command.Result{Status: replaced.status, FailedCondition: replaced.writeIndex}, replaced.isSet(), err
 	}

@@ -31,7 +31,7 @@ const (
 	KindLate Kind = 'l'
 	// KindMetadata is the key of the storeRecord.
 	KindMetadata Kind = 'm'
-	// KindNoEffect is followed by the shard and the index of a command. The value is empty if that wrote nothing, and
+	// KindNoEffect is followed by the shard and the index of a command. The value has at most one byte if that wrote nothing, and
 	// otherwise has the sums of its additions. Any other command has no record.
 	KindNoEffect Kind = 'n'
 	// KindInstalledPart is followed by the shard, the index of an entry and a suffix. Two such records hold an InstalledPart.

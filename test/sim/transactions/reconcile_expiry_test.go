@@ -167,3 +167,46 @@ func TestExpiredIntentThatOldSiteAbortedIsConflict(t *testing.T) {
 		require.Empty(t, d.readNote(limitShard, "limit"))
 	})
 }
+
+func TestReturnedTransferRemovesExpiredKeyOfCondition(t *testing.T) {
+	const ttl = 40 * time.Second
+	runDisaster(t, func(d *disaster) {
+		d.commitWrites(d.makeExpiringLimit("hold", ttl))
+		dropTransactions(d, simtest.HeldPromotion, func() {
+			d.waitForExpiry("hold", ttl)
+			conditions := []command.Condition{{Key: d.makeKey(limitShard, "hold")}}
+			release := d.makeRequest(command.Command{Conditions: conditions, Writes: []command.Write{d.makeAddition(0, -10), d.makeAddition(1, 10)}})
+			require.Equal(t, command.StatusApplied, d.retryRequest(release).Result.Status)
+		})
+		require.NotEmpty(t, d.readNote(limitShard, "hold"))
+		require.Empty(t, d.applyExports())
+		require.Empty(t, d.readNote(limitShard, "hold"))
+		d.requireBalances(90, 110)
+	})
+}
+
+func TestReturnedWritesFollowAdditionToExpiredCounter(t *testing.T) {
+	const ttl = 2 * time.Minute
+	runForEachLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		d.commitWrites(d.makeExpiringLimit("replaced", ttl), d.makeExpiringLimit("deleted", ttl))
+		loseTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitTransfer(0, 1, 1, d.makeLimitAddition("replaced", -1, 500), d.makeNote(limitShard, "replaced", "70"), d.makeLimitAddition("replaced", 1, 500),
+				d.makeLimitAddition("deleted", -1, 500), command.Write{Key: d.makeKey(limitShard, "deleted"), Delete: true})
+		})
+		d.waitForExpiry("replaced", ttl)
+		require.Empty(t, d.applyExports())
+		d.requireBalances(99, 101)
+		require.Equal(t, []string{"71", ""}, []string{d.readNote(limitShard, "replaced"), d.readNote(limitShard, "deleted")})
+	})
+}
+
+func TestDryRunFollowsPutThatClearsTTL(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, simtest.HeldPromotion, func() {
+			d.commitWrites(d.makeExpiringLimit("limit", time.Hour), d.makeNote(limitShard, "limit", "70"))
+			d.commitTransfer(0, 1, 1, d.makeLimitAddition("limit", -1, 500))
+		})
+		require.Empty(t, d.applyExports())
+		require.Equal(t, "69", d.readNote(limitShard, "limit"))
+	})
+}
