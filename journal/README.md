@@ -64,6 +64,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cost of each interface](design/interfaces.md)
 - [Keeping the foreground apart from the rest](design/isolation.md)
 - [Jobs: changes that span several entries](design/jobs.md)
+- [The disk space of jobs](design/job-space.md)
 - [Key expiry](design/key-expiry.md)
 - [Lookups of absent keys](design/key-filter.md)
 - [Splitting the controller, the partition and the store, and one place for timeouts](design/layout.md)

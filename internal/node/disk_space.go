@@ -15,8 +15,9 @@ func (n *Node) checkDiskSpace() {
 	if n.options.GetDiskUsage != nil {
 		usage = n.options.GetDiskUsage()
 	}
-	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
 	previous := n.partition.GetStorageHealth().SpaceLevel
+	usage.ReserveSpace(n.partition.GetReservedSize(), previous)
+	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
 	shortage := n.partition.SetDiskUsage(usage)
 	if usage.Level != previous {
 		n.announceSpaceLevel(usage)

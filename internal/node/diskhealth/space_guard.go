@@ -87,7 +87,11 @@ func (g *SpaceGuard) NeedsSpace(encoded []byte) bool {
 	if operation := command.GetJobOperation(encoded); operation == command.JobAbort || operation == command.JobDecide || operation == command.JobQuery {
 		return false
 	}
-	if command.DecodeCommand(encoded, &g.command) != nil || len(g.command.Writes) == 0 {
+	isValid := command.DecodeCommand(encoded, &g.command) == nil
+	if isValid && g.command.Job != nil {
+		return g.command.Job.DecisionEpoch == 0 // The leader of a decided job commits it anyway.
+	}
+	if !isValid || len(g.command.Writes) == 0 {
 		query := g.command.Reapplication // `dr resume-writes` sends an empty dry run, and must precede the deletes that free space.
 		return query == nil || !query.IsDryRun || len(query.Writes)+len(query.Requests) > 0
 	}

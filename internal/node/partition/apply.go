@@ -144,7 +144,7 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 
 // applyCommittedEntries queues the entries up to through, which must be committed.
 func (r *replica) applyCommittedEntries(through base.LogIndex) {
-	entries := r.group.GetUnappliedEntries(through)
+	entries := jobReplica{r}.selectAdmitted(r.group.GetUnappliedEntries(through))
 	count := slices.IndexFunc(entries, kv.IsHeldUndo)
 	if count < 0 || r.group.IsLogOnly() {
 		count = len(entries)

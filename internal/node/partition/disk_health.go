@@ -17,12 +17,16 @@ func (p *Partition) SetDiskUsage(usage space.Usage) catchup.SpaceShortage {
 		maxPeerLevel = max(maxPeerLevel, remote.Storage.SpaceLevel)
 	}
 	p.space.SetUsage(usage, maxPeerLevel)
+	p.installer.RunTick(p.now, usage, installHost{p})
 	storedSize := p.catchUp.TakeStoredSize()
 	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, storedSize))
 	p.catchUp.SetNewReplicaLimit(p.space.ComputeNewReplicaLimit(p.now, storedSize))
 	p.archive.spaceLimit.ObserveDisk(p.now, usage, p.archive.size)
 	return p.catchUp.GetSpaceShortage()
 }
+
+// GetReservedSize returns the disk space that the staged jobs will take in addition to their parts.
+func (p *Partition) GetReservedSize() int64 { return p.installer.GetReservedSize() }
 
 // GetStorageHealth returns the state of this node's disk. It is valid until the partition's next input.
 func (p *Partition) GetStorageHealth() diskhealth.Report {

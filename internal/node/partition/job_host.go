@@ -6,7 +6,10 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
@@ -27,6 +30,61 @@ func (h jobHost) ProposeCommand(data []byte) base.LogIndex {
 		return 0
 	}
 	return h.replica.proposeStep(data)
+}
+
+// jobReplica implements jobdriver.Replica.
+type jobReplica struct{ *replica }
+
+func (r jobReplica) GetInstallState() *jobdriver.InstallState { return &r.installState }
+func (r jobReplica) GetRetainIndex() base.LogIndex            { return r.group.GetRetainIndex() }
+func (r jobReplica) ResumeApplying()                          { r.scheduleFlush() }
+
+func (r jobReplica) GetJobs() *staging.Table {
+	jobs, _ := r.partition.store.GetJobs(r.shard)
+	return jobs
+}
+
+func (r jobReplica) ListUnappliedEntries() []raft.Entry {
+	if r.isRemoved {
+		return nil
+	}
+	return r.group.GetUnappliedEntries(r.group.GetCommitIndex())
+}
+
+func (r jobReplica) ReleaseParts(through base.LogIndex) {
+	r.getApplyQueue().addUpdate(func(batch *kv.Batch) error { return batch.ReleaseInstalledParts(r.shard, through) })
+}
+
+// installHost implements jobdriver.InstallHost.
+type installHost struct{ *Partition }
+
+func (h installHost) IterateReplicas(yield func(jobdriver.Replica) bool) {
+	for r := range h.iterateReplicas {
+		if !r.isRemoved && !r.isInstalling && !yield(jobReplica{r}) {
+			return
+		}
+	}
+}
+
+func (h installHost) FlushState(done func(env.Instant)) {
+	h.callAfterApply(func() { h.flushStore(func() { done(h.environment.GetInstant()) }) })
+}
+
+// selectAdmitted returns the prefix of the committed entries for which the disk has space.
+func (r jobReplica) selectAdmitted(entries []raft.Entry) []raft.Entry {
+	if r.group.IsLogOnly() || r.installState.CountAdmittedEntries(entries) == len(entries) {
+		return entries
+	}
+	r.partition.runSerially(r.shard, r.admitEntries)
+	return entries[:r.installState.CountAdmittedEntries(entries)]
+}
+
+// admitEntries logs the commit index if entries must wait, because only their application would do that otherwise.
+func (r jobReplica) admitEntries() {
+	if p := r.partition; !p.installer.AdmitEntries(r) && !r.isRemoved {
+		p.log.SaveHardState(r.shard, r.group.GetID(), r.group.GetHardState())
+		p.commits.shards.addShard(r.shard)
+	}
 }
 
 // jobNetwork implements jobdriver.Network.
@@ -122,6 +180,7 @@ func isJobEntry(entry raft.Entry) bool {
 
 // observeJobEntries takes committed entries that are in the apply queue.
 func (r *replica) observeJobEntries(entries []raft.Entry) {
+	r.partition.installer.ObserveJobEntry(r.partition.now)
 	for _, entry := range entries {
 		if !isJobEntry(entry) {
 			continue

@@ -93,6 +93,7 @@ type Partition struct {
 	lease         *leaseproof.Tracker
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
+	installer     jobdriver.Installer
 	transactions  *transactionHost
 	verifications verification.Table
 	comparisons   *logcomparison.Tracker

@@ -5,6 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
+	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/node/logcomparison"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
@@ -38,6 +39,7 @@ type replica struct {
 	unappliedSteps []stepRun
 	// lastJobIndex is that of the last job command that has entered the apply queue.
 	lastJobIndex base.LogIndex
+	installState jobdriver.InstallState
 	shard        base.ShardID
 	// attemptCount sets the backoff between campaigns. It is zero while none is scheduled.
 	attemptCount uint8

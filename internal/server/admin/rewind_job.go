@@ -53,10 +53,14 @@ func (s *backupService) runShardRequest(
 }
 
 func convertLeaderCode(code command.Code) error {
-	if code == command.CodeOK {
+	switch code {
+	case command.CodeOK:
 		return nil
+	case command.CodeDiskFull:
+		return status.Errorf(codes.Unavailable, "a replica lacks the disk space for the data and its index; add space, or delete keys (code=%s)", code)
+	default:
+		return status.Errorf(codes.Unavailable, "node cannot serve the shard as its leader (code=%s)", code)
 	}
-	return status.Errorf(codes.Unavailable, "node cannot serve the shard as its leader (code=%s)", code)
 }
 
 // checkJobOperation returns the reason why the node must not append a command with operation. It runs on the node's thread.

@@ -58,3 +58,12 @@ func (s *Store) readInstalledPart(record *shardRecord, index base.LogIndex) (*In
 	}
 	return part, nil
 }
+
+// ReleaseInstalledParts is TrimArchive for the records of ReadEffect alone.
+func (b *Batch) ReleaseInstalledParts(shard base.ShardID, through base.LogIndex) error {
+	handle, err := b.findHandle(shard)
+	if err == nil {
+		b.trimNoEffectRecords(handle, through)
+	}
+	return err
+}

@@ -1,0 +1,42 @@
+package staging
+
+import "github.com/puvela/twinkv/internal/core/command"
+
+// The installation of a part copies its items to records. Those keep their space, while that of the part is freed later.
+const (
+	// A sender ends a part at about typicalPartSize bytes or at maxPartItemCount items, each of at least minItemSize bytes.
+	typicalPartSize  = 256 << 10
+	maxPartItemCount = 1000
+	minItemSize      = 8
+	// itemOverhead exceeds the growth of an item in the index. A key with a ttl has a second record.
+	itemOverhead, expiringItemOverhead = 32, 96
+	// installAmplification bounds the bytes that a flush writes for each byte of a part. The history repeats each key.
+	installAmplification = 4
+)
+
+// EstimateGrowth returns the disk space that the jobs of t will finally take in addition to that of their parts.
+func (t *Table) EstimateGrowth() (size int64) {
+	for job := range t.IterateActiveJobs {
+		partCount, overhead := job.PartCount, int64(itemOverhead)
+		if job.HasExpiry {
+			overhead = expiringItemOverhead
+		}
+		if job.Phase == PhaseInstalling {
+			partCount -= job.Cursor
+		}
+		size += int64(partCount) * min(job.getMeanPartSize()/minItemSize, maxPartItemCount) * overhead
+	}
+	return size
+}
+
+func (j *Job) getMeanPartSize() int64 { return j.Size / int64(max(j.PartCount, 1)) }
+
+// EstimateInstallCost returns the disk space that c, a commit or a step, needs until its part is freed. t may precede the staging.
+func (t *Table) EstimateInstallCost(c *command.JobCommand) int64 {
+	job, _ := t.FindJob(c.ID)
+	partSize := max(job.getMeanPartSize(), typicalPartSize)
+	if job.Phase != PhaseStaging || job.matchesParts(c) {
+		partSize = min(partSize, job.Size)
+	}
+	return installAmplification * partSize
+}
