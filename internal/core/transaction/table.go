@@ -26,6 +26,8 @@ type Table struct {
 	isIndexed        bool
 	locksByKey       index[KeyLocks]
 	intentsByRequest index[Intent]
+	// voteVersions has the votes of each wide Decision that FindVoteVersion has searched.
+	voteVersions map[AttemptID]map[base.ShardID]base.Version
 }
 
 // FindIntent returns nil if attempt has no Intent.
@@ -36,6 +38,22 @@ func (t *Table) FindIntent(attempt AttemptID) *Intent {
 // FindDecision returns nil if attempt has no Decision.
 func (t *Table) FindDecision(attempt AttemptID) *Decision {
 	return t.decisions.findValue(hashAttempt(attempt), func(decision *Decision) bool { return decision.Attempt == attempt })
+}
+
+// FindVoteVersion is command.Parts.FindVersion for a Decision of t. Each of its shards may ask, so it indexes a long list once.
+func (t *Table) FindVoteVersion(decision *Decision, shard base.ShardID) base.Version {
+	const maxSearchedSize = 256
+	if len(decision.Votes) <= maxSearchedSize {
+		return decision.Votes.FindVersion(shard)
+	}
+	versions := t.voteVersions[decision.Attempt]
+	if versions == nil {
+		for vote := range decision.Votes.IterateParts() {
+			setElement(&versions, vote.Shard, vote.Version)
+		}
+		setElement(&t.voteVersions, decision.Attempt, versions)
+	}
+	return versions[shard]
 }
 
 // FindVoteRecord returns nil if attempt has no VoteRecord.
@@ -188,6 +206,7 @@ func (t *Table) setIntent(attempt AttemptID, intent *Intent) {
 }
 
 func (t *Table) setDecision(attempt AttemptID, decision *Decision) {
+	delete(t.voteVersions, attempt)
 	if t.decisions.removeValue(hashAttempt(attempt), t.FindDecision(attempt)); decision != nil {
 		t.decisions.addValue(hashAttempt(attempt), decision)
 	}

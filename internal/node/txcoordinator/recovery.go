@@ -72,7 +72,8 @@ func (c *Coordinator) ReceiveQuery(home Home, from base.NodeID, query *txmessage
 	}
 	resolve := transaction.Step{Kind: transaction.StepResolve, Attempt: id, Outcome: transaction.OutcomeAbort}
 	if decision := home.GetTable().FindDecision(id); decision != nil {
-		resolve.Outcome, resolve.CommitEpoch, resolve.Version = transaction.OutcomeCommit, decision.CommitEpoch, decision.Votes.FindVersion(query.Shard)
+		resolve.Outcome, resolve.CommitEpoch = transaction.OutcomeCommit, decision.CommitEpoch
+		resolve.Version = home.GetTable().FindVoteVersion(decision, query.Shard)
 	}
 	if query.Shard != id.Home {
 		c.exchange.SendMessage(from, max(resolve.CommitEpoch, home.GetEpoch()), &txmessage.Message{Kind: txmessage.KindStep, Shard: query.Shard, Step: resolve})

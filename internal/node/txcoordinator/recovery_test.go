@@ -75,3 +75,20 @@ func TestLateRejectionDoesNotAnswerFence(t *testing.T) {
 	expected := transaction.Step{Kind: transaction.StepDecide, Attempt: id, Outcome: transaction.OutcomeCommit, CommitEpoch: 3, Votes: votes}
 	require.Equal(t, expected, home.TakeMessages()[0].Step)
 }
+
+// Each shard of a wide transaction queries its home, so an answer that decodes all votes makes one round quadratic.
+func TestQueryDoesNotDecodeAllVotes(t *testing.T) {
+	const shardCount = 1000
+	c, home := newTestCoordinator()
+	id, votes := transaction.AttemptID{Term: homeTerm, Sequence: 1}, make([]command.Part, shardCount)
+	for shard := range votes {
+		votes[shard] = command.Part{Shard: base.ShardID(shard), Version: base.Version(7 * shard)}
+	}
+	decision := &transaction.Decision{Attempt: id, CommitEpoch: 1, Votes: command.MakeParts(votes...)}
+	home.table.ApplyResult(&transaction.StepResult{Attempt: id, Decision: decision})
+	for _, vote := range votes[1:] {
+		c.ReceiveQuery(home, txtest.Peer, &txmessage.Message{Kind: txmessage.KindQuery, Shard: vote.Shard, Step: transaction.Step{Attempt: id}})
+		require.Equal(t, vote.Version, home.TakeMessages()[0].Step.Version)
+		decision.Votes = command.Parts(make([]byte, len(decision.Votes))) // A later decoding would find no vote.
+	}
+}
