@@ -11,6 +11,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The archive: a copy, or references into the log](design/archive-by-reference.md)
 - [Assumptions about Pebble, gRPC and Linux](design/assumptions.md)
 - [Atomic restores and reverts](design/atomic-rewinds.md)
+- [Putting a dropped restore or revert back](design/dropped-rewinds.md)
 - [One scheduler for background work](design/background-scheduler.md)
 - [Throughput of backups, and their cost for writes](design/backup-throughput.md)
 - [The floor](design/both-sites-floor.md)

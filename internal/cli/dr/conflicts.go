@@ -125,6 +125,9 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 		return err
 	}
 	items, err := findWorkItems(list, ids)
+	if err == nil {
+		items, err = list.ExtendToRewinds(items)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; nothing is resolved", err)
 	}

@@ -31,7 +31,7 @@ var actionsByKind = []struct {
 	kind   reconcile.Kind
 	action string
 }{
-	{reconcile.KindChanged, "The key has changed. Pass --apply to replace the current value, or --discard to keep it."},
+	{reconcile.KindChanged, "The key has changed. Pass --apply to replace the current value, or --discard to keep it. For restore_dropped, either decides all shards of the restore or revert."},
 	{reconcile.KindOutOfBounds, "An addition exceeds its bounds. Fund the counter and pass --apply, or --discard."},
 	{reconcile.KindRetried, "The client's retry got another result. Pass --discard, unless the client relies on the first."},
 	{reconcile.KindUncertain, "Look the transaction up in the application. Pass --apply if it was acknowledged and is absent. For parts_missing, first apply all exports in one run. " +

@@ -31,7 +31,7 @@ const (
 	JobRewind JobKind = iota + 1
 	// JobReapplication is one exported transaction.
 	JobReapplication
-	// JobDecision has no parts. It is the outcome of the JobRewinds of several shards, and exists only in DecisionShard.
+	// JobDecision has no parts. It is the outcome of the jobs of several shards, and exists only in DecisionShard.
 	JobDecision
 	// JobKindCount exceeds every JobKind.
 	JobKindCount

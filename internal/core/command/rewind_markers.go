@@ -50,30 +50,40 @@ func (r *RequestRecord) GetOriginalEnd() RequestRecord {
 // MakeRewindJobRequestID returns the request ID of the writes of a JobRewind.
 func MakeRewindJobRequestID(id JobID) []byte { return MakeRewindRequestID(fmt.Sprintf("%016x", id)) }
 
+// ParseRewindJobRequestID is the inverse of MakeRewindJobRequestID. It returns zero for any other result of MakeRewindRequestID.
+func ParseRewindJobRequestID(requestID []byte) JobID {
+	id, _ := strconv.ParseUint(string(requestID[len(rewindRequestIDPrefix):]), 16, 64)
+	if !bytes.Equal(MakeRewindJobRequestID(JobID(id)), requestID) {
+		return 0
+	}
+	return JobID(id)
+}
+
 // MakeRewindEnd returns the record that stands for the finished rewind, whose entry has version, in an export. The first
-// Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End, and its Counters are
-// exactRevertMark if DecodeRevertEnd omits nothing.
+// Rewind in such an entry of a restore starts at epoch zero. The Fingerprint for a revert is its End. The first of its Counters
+// is exactRevertMark if DecodeRevertEnd omits nothing, and SetRewindShardCount adds a second.
 func MakeRewindEnd(rewind *Rewind, version base.Version) RequestRecord {
 	record := RequestRecord{RequestID: []byte(restoreEndID), Result: Result{Status: StatusApplied, Version: version}}
 	if rewind.First != 0 {
 		record.RequestID, record.Fingerprint = makeRevertEndID(rewind), uint64(rewind.End)
 		if !rewind.IsInexact && !rewind.hasKeyList() && rewind.EndVersion == 0 && len(record.RequestID) < MaxRequestIDSize {
-			record.Result.Counters = exactRevertMark
+			record.Result.Counters = MakeCounters(exactRevertMark)
 		}
 	}
 	return record
 }
 
-// MakeRewindJobEnd is MakeRewindEnd for the JobRewind with id, which is zero if unknown. It is the Fingerprint for a restore.
-func MakeRewindJobEnd(id JobID, rewind *Rewind, version base.Version) RequestRecord {
-	record := MakeRewindEnd(rewind, version)
-	if record.IsRestoreEnd() {
-		record.Fingerprint = uint64(id)
+// SetRewindJob adds the ID and the JobCommand.Descriptor of its JobRewind to a result of MakeRewindEnd. id is the Fingerprint for a restore.
+func (r *RequestRecord) SetRewindJob(id JobID, descriptor string) {
+	if r.IsRestoreEnd() {
+		r.Fingerprint = uint64(id)
 	}
-	return record
+	if decoded, err := DecodeRewindDescriptor([]byte(descriptor)); err == nil && decoded.ShardCount > 0 {
+		r.SetRewindShardCount(decoded.ShardCount)
+	}
 }
 
-// GetRestoreID returns the id with which MakeRewindJobEnd made r for a restore, and otherwise zero.
+// GetRestoreID returns the id of SetRewindJob for a restore, and otherwise zero.
 func (r *RequestRecord) GetRestoreID() JobID {
 	if !r.IsRestoreEnd() {
 		return 0
@@ -85,11 +95,37 @@ func (r *RequestRecord) GetRestoreID() JobID {
 // with id. It differs from id, because the shard may still have the uncommitted job.
 func MakeResolvedRestoreID(id JobID) JobID { return ^id }
 
-var exactRevertMark = MakeCounters(1)
+// MakeReappliedRevertID is MakeResolvedRestoreID for a revert with the End and the Prefix of a result of DecodeRevertEnd.
+func MakeReappliedRevertID(end base.Epoch, prefix []byte) JobID {
+	return JobID(ExtendJobChecksum(uint64(end), prefix))
+}
+
+const exactRevertMark = 1
+
+// getEndCounter returns zero if r, which has IsEndMarker, lacks the element of its Counters at index.
+func (r *RequestRecord) getEndCounter(index int) int64 {
+	return append(r.Result.Counters.ListValues(), 0, 0)[index]
+}
+
+// SetRewindShardCount gives r, which has IsEndMarker, the RewindDescriptor.ShardCount of its command. It needs version.V6.
+func (r *RequestRecord) SetRewindShardCount(shardCount int) {
+	r.Result.Counters = MakeCounters(r.getEndCounter(0), int64(shardCount))
+}
+
+// GetRewindShardCount returns the argument of SetRewindShardCount, or zero.
+func (r *RequestRecord) GetRewindShardCount() int {
+	return int(min(max(r.getEndCounter(1), 0), math.MaxInt32))
+}
+
+// IsEndMarker reports whether MakeRewindEnd or MakeResolvedEnd made r.
+func (r *RequestRecord) IsEndMarker() bool {
+	original := r.GetOriginalEnd()
+	return original.IsRestoreEnd() || original.IsRevertEnd()
+}
 
 // IsExactRevertEnd reports whether DecodeRevertEnd returns the whole Rewind of r, except for IsFinished.
 func (r *RequestRecord) IsExactRevertEnd() bool {
-	return r.IsRevertEnd() && r.Result.Counters == exactRevertMark
+	return r.IsRevertEnd() && r.getEndCounter(0) == exactRevertMark
 }
 
 // RevertedVersions has the exported transactions that a revert in the same export covers. End is zero if those are unknown.

@@ -40,10 +40,10 @@ func validateShardCommand(next *failoverpb.ShardCommand, state *failoverpb.NodeS
 	switch job := decoded.Job; {
 	case job.Operation == command.JobBegin && job.Kind == command.JobReapplication:
 		return validateReapplication(job.Descriptor, state.Generation)
-	case job.Operation == command.JobStage || job.Operation == command.JobCommit: // The job rejects a malformed part.
+	case job.Operation == command.JobStep, job.Operation == command.JobBegin && (job.Kind != command.JobDecision || next.Shard != uint32(command.DecisionShard)):
+		return fmt.Errorf("job operation=%d and kind=%d, expected a command of a reapplication or of its decision", job.Operation, job.Kind)
+	default: // The job rejects a malformed part.
 		return nil
-	default:
-		return fmt.Errorf("job operation=%d and kind=%d, expected the begin, a part or the commit of a reapplication", job.Operation, job.Kind)
 	}
 }
 

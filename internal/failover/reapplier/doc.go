@@ -16,6 +16,11 @@
 //   - A shard that has neither its entries nor its history cannot separate the parts from its other writes. Its export is
 //     unproven.
 //
+// # Restores and reverts
+//
+// Their transactions in different shards are the jobs of one JobGroup, which locks those shards from the validation until the
+// installation. A run reads its files twice more for each. A merged transaction with two of them returns with the first.
+//
 // # Conflict reasons
 //
 // Each conflict has a kind, for which docs/operating/reconcile.md gives the action, and one of these reasons:
@@ -24,7 +29,8 @@
 //   - key_in_condition: a client's transaction has relied on the key since.
 //   - key_restored: a restore or a revert has decided the key since.
 //   - key_diverged: the key has a version that the export warned of.
-//   - restore_dropped: the transaction is a dropped restore, or follows one that raised the versions of the shard.
+//   - restore_dropped: the transaction is a dropped restore, follows one that raised the versions of the shard, or belongs to a
+//     revert that some shard cannot take back.
 //   - request_repeated: a retry was rejected, or is one of several requests in the transaction.
 //   - possibly_deleted, possibly_rejected: the shard has had a salvage, or over 100,000 deletes or rejected writes. The latter also
 //     applies if the export of the next promotion came from the history or the keys, which lack the rejected retries.

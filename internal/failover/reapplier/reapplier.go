@@ -29,13 +29,15 @@ const maxImmediatePollCount = 50_000
 // Queue is the work of one shard.
 type Queue struct {
 	Shard base.ShardID
-	// Commands are encoded, and have a command.Reapplication or belong to a command.JobReapplication.
+	// Commands are encoded, and have a command.Reapplication or belong to a command.JobReapplication or its decision.
 	Commands [][]byte
 	// Results grows until it has one element for each of Commands, or one which shows that the shard lacks an earlier command.
 	// That of a commit is the outcome of its job.
 	Results   []command.Result
 	pollCount int
 	isStopped bool
+	// isPolledByCaller makes command.StatusJobRunning a result.
+	isPolledByCaller bool
 	// read, unless it is nil, replaces the only command, and page receives its result.
 	read *Read
 	page *command.Page
@@ -71,7 +73,7 @@ func (q *Queue) addResult(result *failoverpb.CommandResult) error {
 	case q.isStopped:
 	case code != command.CodeOK:
 		return fmt.Errorf("the leader of shard=%d answered with code=%s", q.Shard, code)
-	case status == command.StatusJobRunning:
+	case status == command.StatusJobRunning && !q.isPolledByCaller:
 		if q.pollCount++; q.pollCount > maxImmediatePollCount {
 			return fmt.Errorf("shard=%d is still installing a large transaction, which needs no further command", q.Shard)
 		}
@@ -102,6 +104,8 @@ type Reapplier struct {
 	leaders        []failover.NodeResponse
 	highestStateID base.StateID
 	lastJobID      command.JobID
+	// decision, unless it is zero, is that of the JobGroup that is being prepared.
+	decision command.JobID
 }
 
 // New probes the cluster. After a round without progress, the Reapplier calls waitForRetry with the number of
@@ -138,7 +142,9 @@ func (r *Reapplier) RunQueues(queues []*Queue) error {
 		if err != nil {
 			return err
 		}
-		r.view = view
+		if r.view = view; r.decision != 0 {
+			_, _ = r.runRound(r.listRenewals()) // The next batch of the group finds an aborted decision.
+		}
 	}
 }
 

@@ -87,18 +87,10 @@ func ApplyTransactions(
 		}
 	}
 	run := applyRun{window: &window, outlines: outlines, promoted: promoted, byAttempt: map[command.Attempt]*multiTagTransaction{}}
-	for transaction, err := range prepareTransactions(transactions) {
-		if err == nil {
-			err = run.addTransaction(transaction)
-		}
-		if err != nil {
-			return summary, err
-		}
-	}
-	if err := run.applyThrough(base.MaxEpoch); err != nil {
+	if run.rewinds, err = outlines.listRewinds(reapplier, promoted); err != nil {
 		return summary, err
 	}
-	err = window.sendCommands()
+	err = run.applySegments(prepareTransactions(transactions))
 	slices.SortStableFunc(summary.Conflicts, func(a, b Conflict) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))
 	})

@@ -23,6 +23,47 @@ type applyRun struct {
 	// unranked await a CompleteEpoch. byAttempt has the multi-tag ones.
 	unranked  []*scheduledTransaction
 	byAttempt map[command.Attempt]*multiTagTransaction
+	// segment is the one of rewinds that the current pass over the transactions applies. commits has the earlier elements.
+	rewinds rewindSequence
+	segment int
+	commits map[*droppedRewind]*rewindCommit
+	// postponedReason, unless it is empty, is that of a rewind before segment.
+	postponedReason Reason
+	// firstRank is the lowest one of segment, and endRank exceeds all so far.
+	firstRank, endRank int
+}
+
+// applySegments passes over transactions once for each segment, and once for each rewind.
+func (r *applyRun) applySegments(transactions TransactionSequence) error {
+	for r.commits = map[*droppedRewind]*rewindCommit{}; ; r.segment++ {
+		if err := r.applySegment(transactions); err != nil || r.segment == len(r.rewinds) {
+			return err
+		}
+		if err := r.decideRewind(transactions); err != nil {
+			return err
+		}
+		r.previous, r.firstRank = nil, max(r.endRank, r.firstRank+1)
+		for _, outline := range r.outlines {
+			if outline != nil {
+				outline.lastEpoch = 0
+			}
+		}
+	}
+}
+
+func (r *applyRun) applySegment(transactions TransactionSequence) error {
+	for transaction, err := range transactions {
+		if err == nil {
+			err = r.addTransaction(transaction)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := r.applyThrough(base.MaxEpoch); err != nil {
+		return err
+	}
+	return r.window.sendCommands()
 }
 
 // addTransaction takes the elements of a TransactionSequence.
@@ -34,14 +75,20 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 	if outline == nil || t.Part.IsSet() && !outline.hasParts {
 		return fmt.Errorf("shard=%d has been added to an export during the run", t.Shard)
 	}
-	if r.previous != nil && r.previous != outline && !r.previous.hasParts {
+	if r.previous != nil && r.previous != outline && !r.previous.hasParts && r.segment == len(r.rewinds) {
 		r.previous.group = nil // Only the window still needs it.
 	}
-	if r.window.summary.coverage.addTransaction(t, outline.lastRemovedVersion); t.IsRemoved {
-		outline.lastRemovedVersion = t.Version
+	if r.segment == 0 {
+		if r.window.summary.coverage.addTransaction(t, outline.lastRemovedVersion); t.IsRemoved {
+			outline.lastRemovedVersion = t.Version
+		}
 	}
-	switch r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch); {
+	r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch)
+	switch _, segment := r.rewinds.findSegments(t.Shard, t.Version); {
+	case segment != r.segment && !t.Part.IsSet(), r.followRewinds(t):
+		return nil
 	case !outline.hasParts:
+		t.Rank = r.firstRank
 		return r.window.addTransaction(t, outline)
 	case !t.Part.IsSet():
 		r.unranked = append(r.unranked, &scheduledTransaction{single: t, epoch: outline.lastEpoch})
@@ -71,7 +118,7 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 		if t.multiTag != nil {
 			delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt)
 		}
-		if t.multiTag == nil || t.multiTag.mayHaveCommitted() {
+		if t.multiTag == nil || t.multiTag.mayHaveCommitted() && r.rewinds.findMultiTagSegment(t.multiTag) == r.segment {
 			complete = append(complete, t)
 		}
 		return true
@@ -82,8 +129,9 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 	}
 	ranks, err := rankTransactions(complete, isFunded)
 	for rank := 0; rank < len(ranks) && err == nil; rank++ {
-		err, ranks[rank] = r.applyRank(ranks[rank], rank), nil
+		err, ranks[rank] = r.applyRank(ranks[rank], r.firstRank+rank), nil
 	}
+	r.endRank = max(r.endRank, r.firstRank+len(ranks))
 	return err
 }
 

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -18,7 +17,7 @@ const (
 )
 
 // ErrCommandsLost ends a run whose earlier commands a shard no longer has.
-var ErrCommandsLost = errors.New("a recovery or another run has discarded commands of this run; run it again")
+var ErrCommandsLost = reapplier.ErrCommandsLost
 
 // applyWindow collects the commands of consecutive transactions, and sends them together.
 type applyWindow struct {
@@ -31,6 +30,8 @@ type applyWindow struct {
 	removalPath string
 	// reportProgress, unless it is nil, follows each window.
 	reportProgress func()
+	// stagedJobs, unless it is nil, await their commit.
+	stagedJobs *reapplier.JobGroup
 
 	groups []*shardGroup
 	size   int
@@ -80,6 +81,16 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 		return w.summary.addResult(t, command.Result{}, &earlierConflicts{})
 	}
 	group := outline.getGroup()
+	w.setRules(t, outline)
+	if end := outline.findRevertEnd(t); end != 0 {
+		return w.addRevertMember(group, t, end)
+	}
+	return w.queueTransaction(group, t, func(result command.Result) error { return w.summary.addResult(t, result, &group.conflicts) })
+}
+
+// setRules completes the header of t, which is the next transaction of its shard. Another copy of t may follow.
+func (w *applyWindow) setRules(t *Transaction, outline *exportOutline) {
+	group := outline.getGroup()
 	if outline.reviseWithheldReason(t); outline.reverts.hasRevertEnd {
 		group.timeline.isInexact = group.timeline.isInexact || w.mayPrecedeEarlierExport || outline.hasParts
 		t.Reverted = group.timeline.addTransaction(t)
@@ -93,14 +104,10 @@ func (w *applyWindow) addTransaction(t *Transaction, outline *exportOutline) err
 	// The dry run of a withheld transaction tells whether an earlier run has applied it.
 	group.lastVersion, t.IsDryRun = t.Version, w.isDryRun || t.withheldReason != "" && t.WithheldStatus == 0
 	outline.reverts.setRules(t)
-	if end := outline.findRevertEnd(t); end != 0 {
-		return w.addRevertMember(group, t, end)
-	}
-	return w.queueTransaction(group, t, func(result command.Result) error { return w.summary.addResult(t, result, &group.conflicts) })
 }
 
-// queueTransaction calls handle once the result is known, at the latest in sendCommands.
-func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle resultHandler) error {
+// orderTransaction makes t follow the earlier decisions of the run. The result is handle for a shard that has those.
+func (w *applyWindow) orderTransaction(group *shardGroup, t *Transaction, handle resultHandler) resultHandler {
 	removedVersion := t.After
 	checkResult := func(result command.Result) error {
 		switch {
@@ -118,6 +125,12 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 	if t.IsDecision() && !t.IsTentative {
 		group.decidedVersion = t.Version
 	}
+	return checkResult
+}
+
+// queueTransaction calls handle once the result is known, at the latest in sendCommands.
+func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle resultHandler) error {
+	checkResult := w.orderTransaction(group, t, handle)
 	switch {
 	case t.fitsOneCommand():
 		return w.queueReapplication(group, t, t.Reapplication, checkResult)
@@ -163,6 +176,15 @@ func (w *applyWindow) queueDryRuns(group *shardGroup, t *Transaction, handle res
 
 // queueJob stages the parts of a large transaction, and commits them. The shard then needs no further command.
 func (w *applyWindow) queueJob(group *shardGroup, t *Transaction, handle resultHandler) error {
+	writer, err := w.stageJob(group, t)
+	if err != nil {
+		return err
+	}
+	return w.queueCommand(group, command.AppendJobCommand(nil, writer.MakeCommit()), convertJobResult(handle))
+}
+
+// stageJob queues the begin and the parts of a job for t.
+func (w *applyWindow) stageJob(group *shardGroup, t *Transaction) (command.JobWriter, error) {
 	header := t.makeHeader()
 	writer := command.JobWriter{ID: w.reapplier.MakeJobID()}
 	queueStaging := func(next *command.JobCommand) error {
@@ -175,16 +197,18 @@ func (w *applyWindow) queueJob(group *shardGroup, t *Transaction, handle resultH
 	}
 	begin := &command.JobCommand{Operation: command.JobBegin, ID: writer.ID, Kind: command.JobReapplication, Descriptor: command.AppendReapplication(nil, &header)}
 	if err := queueStaging(begin); err != nil {
-		return err
+		return writer, err
 	}
 	err := t.visitParts(func(part command.Reapplication, _ bool) error {
 		contents := command.Reapplication{Version: part.Version, Writes: part.Writes, Requests: part.Requests}
 		return queueStaging(writer.MakeStage(command.AppendReapplication(nil, &contents), contents.HasExpiry()))
 	})
-	if err != nil {
-		return err
-	}
-	return w.queueCommand(group, command.AppendJobCommand(nil, writer.MakeCommit()), func(result command.Result) error {
+	return writer, err
+}
+
+// convertJobResult returns handle for the outcome of a job.
+func convertJobResult(handle resultHandler) resultHandler {
+	return func(result command.Result) error {
 		// Each poll of a job is a repetition, so the status tells that the transaction was already present.
 		switch result.Replayed = result.Status == command.StatusApplicable; result.Status {
 		case command.StatusJobUnknown, command.StatusJobMalformed:
@@ -193,7 +217,7 @@ func (w *applyWindow) queueJob(group *shardGroup, t *Transaction, handle resultH
 			result.Status = command.StatusApplied
 		}
 		return handle(result)
-	})
+	}
 }
 
 func (w *applyWindow) queueCommand(group *shardGroup, data []byte, handle resultHandler) error {
@@ -226,6 +250,9 @@ func (w *applyWindow) sendCommands() error {
 	err := w.reapplier.RunQueues(queues)
 	for _, group := range w.groups {
 		err = cmp.Or(err, group.handleResults())
+	}
+	if err == nil && w.stagedJobs != nil {
+		err = w.stagedJobs.RenewJobs()
 	}
 	if w.reportProgress != nil {
 		w.reportProgress()

@@ -226,7 +226,7 @@ func (e *earlierConflicts) describeConflict(t *Transaction, result command.Resul
 		conflict.Reason, conflict.Key = ReasonProgressLost, nil
 	case isWithheld:
 		conflict.Reason, conflict.Key = t.withheldReason, nil
-	case rewinds.HasRewindRequest() && (isEndRefused || conflict.Reason != "" && (t.IsRefused || rewinds.HasRewindWrite())):
+	case (rewinds.HasRewindRequest() || t.isRefusedMember) && (isEndRefused || conflict.Reason != "" && (t.IsRefused || rewinds.HasRewindWrite())):
 		conflict.Reason, conflict.Key = ReasonRestoreDropped, nil
 	case conflict.Reason == "" && isConflict(result.Status):
 		return nil, fmt.Errorf("transaction=%d has the unexpected status=%d", t.Version, result.Status)

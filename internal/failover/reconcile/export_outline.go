@@ -13,6 +13,7 @@ type exportOutline struct {
 	needsProgress           bool
 	progress, otherProgress reapplier.Progress
 	reverts                 revertIndex
+	rewindMembers           []*rewindMember
 	conditions              missingConditions
 	// isOnlyUncommitted is set if promotion.mayRepeatEarlierExport is, and the report does not list the shard.
 	isOnlyUncommitted bool
@@ -74,6 +75,11 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 		o.needsProgress = o.needsProgress || t.After != 0
 		return nil
 	}
+	if member, err := findRewindMember(t); err != nil {
+		return err
+	} else if member != nil && !t.isRetained {
+		o.rewindMembers, o.needsProgress = append(o.rewindMembers, member), true
+	}
 	isEarlierExport := t.Generation != promoted.endedGeneration
 	o.isOnlyUncommitted = promoted.mayRepeatEarlierExport && !isEarlierExport && promoted.affectedShards[t.Shard] == nil
 	o.needsProgress = o.needsProgress || isEarlierExport || o.isOnlyUncommitted
@@ -90,6 +96,17 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 	err := o.reverts.addTransaction(t)
 	o.needsProgress = o.needsProgress || len(o.reverts.ranges) > 0
 	return err
+}
+
+// listRewinds returns the restores and reverts of several shards.
+func (outlines exportOutlines) listRewinds(reapplier *reapplier.Reapplier, promoted *promotion) (rewindSequence, error) {
+	var members []*rewindMember
+	for _, outline := range outlines {
+		if outline != nil {
+			members = append(members, outline.rewindMembers...)
+		}
+	}
+	return joinRewinds(members).readInstallations(reapplier, listAvailableShards(promoted.affectedShards), len(outlines))
 }
 
 func (outlines exportOutlines) readProgress(reapplier *reapplier.Reapplier, generation, otherGeneration base.Generation) error {

@@ -143,10 +143,5 @@ func listInterruptionCandidates(plan *failoverpb.Plan, previous *twinkvv1.Missin
 	if last > 1 && (isLastLegacy || previous == nil || previous.MayPrecedeVersion_5) {
 		generations = append(generations, last-1)
 	}
-	for shard, affected := range indexAffectedShards(plan) {
-		if !affected.GetUnavailable() {
-			shards = append(shards, base.ShardID(shard))
-		}
-	}
-	return shards, generations
+	return listAvailableShards(indexAffectedShards(plan)), generations
 }

@@ -212,8 +212,8 @@ func (d *keyDifference) visitTransactions(visit func(*Write) error) error {
 		if len(piece.Writes) > 0 {
 			write.ExportedWrite = piece.Writes[0]
 			write.IsUpdate = write.IsUpdate || piece.IsMerged && !write.Delete // The conditions are unknown.
-		} else if write = makeRequestWrite(&piece.Requests[0], write); piece.Requests[0].IsRestoreEnd() {
-			write.Fingerprint = uint64(d.image.FindInstalledRewindID(write.Version))
+		} else {
+			write = makeRequestWrite(new(d.image.CompleteRewindEnd(piece.Requests[0])), write)
 		}
 		if err := visit(&write); err != nil {
 			return err
@@ -253,15 +253,26 @@ func (d *keyDifference) visitWrites(visit func(*Write) error) error {
 			return err
 		}
 	}
+	return d.visitRequests(visit)
+}
+
+// visitRequests also visits the end of each restore or revert whose request IDs have expired.
+func (d *keyDifference) visitRequests(visit func(*Write) error) error {
+	expiredEnds := d.image.ListRewindEnds(computeVersion(d.start.EntryID))
 	for request, err := range d.image.IterateRequestsAndRewinds(d.start.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
-			version := request.Result.Version
-			request.RequestRecord = command.MakeRewindJobEnd(d.image.FindInstalledRewindID(version), request.Rewind, version)
+			expiredEnds = slices.DeleteFunc(expiredEnds, func(end command.RequestRecord) bool { return end.Result.Version == request.Result.Version })
+			request.RequestRecord = d.image.CompleteRewindEnd(command.MakeRewindEnd(request.Rewind, request.Result.Version))
 		}
 		if err == nil && request.Rewind == nil && d.includesRequest(&request) {
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {
+			return err
+		}
+	}
+	for index := range expiredEnds {
+		if err := visit(new(makeRequestWrite(&expiredEnds[index], d.template))); err != nil {
 			return err
 		}
 	}

@@ -93,7 +93,7 @@ func listReappliedJobWrites(installed *kv.InstalledPart, template Write) ([]Writ
 	reapplied, headerError := command.DecodeReapplication([]byte(installed.Job.Descriptor))
 	part, partError := command.DecodeReapplication(installed.Data)
 	reapplied.Writes, reapplied.Requests = part.Writes, part.Requests
-	return listReappliedWrites(reapplied, kv.Effect{}, template), errors.Join(headerError, partError)
+	return listReappliedWrites(reapplied, kv.Effect{Sums: installed.Job.Result.Counters}, template), errors.Join(headerError, partError)
 }
 
 // listReappliedWrites keeps the versions and request IDs of a transaction that two promotions in a row have dropped. effect is
@@ -135,7 +135,9 @@ func listRewindWrites(installed *kv.InstalledPart, template Write) (writes []Wri
 	}
 	for index := range part.Rewinds {
 		if record := (command.RequestRecord{Rewind: &part.Rewinds[index]}); record.IsRewindEnd() {
-			return append(writes, makeRequestWrite(new(command.MakeRewindJobEnd(job.ID, record.Rewind, template.Transaction)), template)), nil
+			end := command.MakeRewindEnd(record.Rewind, template.Transaction)
+			end.SetRewindJob(job.ID, job.Descriptor)
+			return append(writes, makeRequestWrite(&end, template)), nil
 		}
 	}
 	return writes, nil

@@ -47,6 +47,16 @@ func indexAffectedShards(plan *failoverpb.Plan) []*twinkvv1.AffectedShard {
 	return shards
 }
 
+// listAvailableShards returns those that the promotion has resumed. It takes a result of indexAffectedShards.
+func listAvailableShards(affectedShards []*twinkvv1.AffectedShard) (shards []base.ShardID) {
+	for shard, affected := range affectedShards {
+		if !affected.GetUnavailable() {
+			shards = append(shards, base.ShardID(shard))
+		}
+	}
+	return shards
+}
+
 // classifyTransactions yields a copy of each element of transactions after classifyTransaction.
 func (p *promotion) classifyTransactions(transactions TransactionSequence) TransactionSequence {
 	return func(yield func(*Transaction, error) bool) {

@@ -31,6 +31,7 @@ const (
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
 	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
+	// It also stands for a restore or a revert of which some shard has neither the writes nor an open conflict.
 	OutcomePartsMissing Outcome = "parts_missing"
 	// OutcomeRestored means that the transaction has an addition, which a restored backup from before a promotion may include.
 	OutcomeRestored Outcome = "restored"
@@ -45,13 +46,14 @@ type ResolvedItem struct {
 }
 
 // Resolve executes each of items as a new transaction without conditions or, with command.ReapplyDiscard, drops it. Each is
-// resolved whole and once, in the order of items. After an error, the result has those whose outcome has arrived.
+// resolved whole and once, in the order of items. A restore or a revert is executed only with all its items; see ExtendToRewinds.
+// After an error, the result has those whose outcome has arrived.
 func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resolution command.Resolution) ([]ResolvedItem, error) {
 	r := &resolver{window: applyWindow{reapplier: l.reapplier}, action: action, resolution: resolution, shardCount: l.shardCount}
 	r.outlines = map[base.ShardID]*exportOutline{}
 	var err error
 	if action == command.ReapplyForce {
-		err = l.VisitTransactions(items, r.addItem)
+		err = r.applyItems(l, items)
 	}
 	for index := 0; action == command.ReapplyDiscard && index < len(items) && err == nil; index++ {
 		t := &Transaction{Shard: items[index].Shard}
@@ -97,9 +99,7 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 			return err
 		}
 	}
-	if r.previous = item; r.outlines[item.Shard] == nil {
-		r.outlines[item.Shard] = &exportOutline{shard: item.Shard}
-	}
+	r.previous = item
 	unresolved := &r.unresolved
 	if isDependent, err := r.dependsOnOpenItem(t); err != nil {
 		return err
@@ -124,7 +124,14 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 	if t.IsMultiTag() && r.action == command.ReapplyForce {
 		return r.queueMultiTag(item, t, handle)
 	}
-	return r.window.queueTransaction(r.outlines[item.Shard].getGroup(), t, handle)
+	return r.window.queueTransaction(r.getGroup(item.Shard), t, handle)
+}
+
+func (r *resolver) getGroup(shard base.ShardID) *shardGroup {
+	if r.outlines[shard] == nil {
+		r.outlines[shard] = &exportOutline{shard: shard}
+	}
+	return r.outlines[shard].getGroup()
 }
 
 // queueMultiTag executes t, which has the writes of all shards, through its home.

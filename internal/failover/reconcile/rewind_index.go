@@ -85,7 +85,7 @@ func (x *revertIndex) addRevertEnd(end rewindMarker) {
 // been the replayed retry of a write that it removes.
 func (x *revertIndex) setRules(t *Transaction) {
 	unfinishedCount, isRewind := x.unfinishedCounts[t.Version]
-	t.IsRefused, t.NeedsUnchangedShard = unfinishedCount > 0, isRewind && !t.IsMerged
+	t.IsRefused, t.NeedsUnchangedShard = unfinishedCount > 0 || t.isRefusedMember, isRewind && !t.IsMerged
 }
 
 // listRewindMarkers sorts by version and kind.

@@ -146,9 +146,7 @@ func listShardSchedules(transactions []*scheduledTransaction) (shards []*shardSc
 		}
 		t.pendingCount = len(t.multiTag.parts)
 		for _, part := range t.multiTag.parts {
-			// An export can shift the positions of a shard; see computePosition.
-			voteVersion := min(part.Part.VoteVersion+part.Version-part.Writes[0].Version, part.Version)
-			addEvent(shardEvent{version: voteVersion, step: part.Part.VoteStep, isPrepare: true, contents: part, owner: t})
+			addEvent(shardEvent{version: part.getVoteVersion(), step: part.Part.VoteStep, isPrepare: true, contents: part, owner: t})
 			addEvent(shardEvent{version: part.Version, step: part.Part.WriteStep, contents: part, owner: t})
 		}
 	}

@@ -33,6 +33,8 @@ type Transaction struct {
 	isRetained bool
 	// withheldReason, unless it is empty, says why no run may apply the transaction now.
 	withheldReason Reason
+	// isRefusedMember is set if the transaction belongs to a droppedRewind that does not return.
+	isRefusedMember bool
 	// partSize is ApplyOptions.PartSize.
 	partSize int
 }
@@ -100,6 +102,11 @@ func (t *Transaction) EstimateResidentSize() int {
 // isCommutative reports whether a shard can add the delta of write to another value than the old site did.
 func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
 	return write.IsCommutative && t.IsCommand && (t.LastDiverged == 0 || t.IsMultiTag())
+}
+
+// getVoteVersion returns the position of the prepare of a part. An export can shift the positions of a shard; see computePosition.
+func (t *Transaction) getVoteVersion() base.Version {
+	return min(t.Part.VoteVersion+t.Version-t.Writes[0].Version, t.Version)
 }
 
 // makeHeader returns t without its contents.

@@ -97,11 +97,7 @@ type WorkList struct {
 func OpenWorkList(coordinator *failover.Coordinator, plan *failoverpb.Plan, waitForRetry func(failureCount int) bool) (*WorkList, error) {
 	leaders, err := reapplier.New(coordinator, plan.Report.Generation, waitForRetry)
 	list := &WorkList{reapplier: leaders, shardCount: plan.GetShardCount(), lastGeneration: base.Generation(plan.Report.Generation - 1)}
-	for shard, affected := range indexAffectedShards(plan) {
-		if !affected.GetUnavailable() {
-			list.shards = append(list.shards, base.ShardID(shard))
-		}
-	}
+	list.shards = listAvailableShards(indexAffectedShards(plan))
 	return list, err
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,13 +95,22 @@ func (r *rewindRun) isComplete() bool { return r.installedCount >= r.ShardCount 
 
 // includesRewind reports whether installed is one shard of r.
 func (r *rewindRun) includesRewind(installed *adminpb.InstalledRewind) bool {
-	if command.JobID(installed.JobId) == command.MakeResolvedRestoreID(command.JobID(r.JobId)) {
+	return installed.JobId == r.JobId || isReappliedCopy(installed, r.InstalledRewind) || isReappliedCopy(r.InstalledRewind, installed)
+}
+
+// isReappliedCopy reports whether `dr reconcile apply` or a resolution has installed original as reapplied.
+func isReappliedCopy(reapplied, original *adminpb.InstalledRewind) bool {
+	if command.JobID(reapplied.JobId) == command.MakeResolvedRestoreID(command.JobID(original.JobId)) {
 		return true
 	}
-	if isReapplied := installed.ShardCount == 0; isReapplied { // An export may truncate the prefix.
-		return installed.TargetEpoch == r.TargetEpoch && installed.ComparedEpoch == r.ComparedEpoch && bytes.HasPrefix(r.Prefix, installed.Prefix)
-	}
-	return installed.JobId == r.JobId
+	return command.JobID(reapplied.JobId) == command.MakeReappliedRevertID(base.Epoch(reapplied.ComparedEpoch), reapplied.Prefix) &&
+		reapplied.TargetEpoch == original.TargetEpoch && reapplied.ComparedEpoch == original.ComparedEpoch &&
+		bytes.HasPrefix(original.Prefix, reapplied.Prefix) // An export may truncate the prefix.
+}
+
+// isSupersetOfCopy reports whether original describes the same run as reapplied, and more of it.
+func isSupersetOfCopy(original, reapplied *adminpb.InstalledRewind) bool {
+	return original != reapplied && original.ComparedEpoch != 0 && isReappliedCopy(reapplied, original)
 }
 
 // replacesRun reports whether r has returned all keys of earlier to a state without it.
@@ -129,7 +139,11 @@ func (h *rewindHistory) listRuns() (runs []*rewindRun) {
 			}
 		}
 	}
+	originals := slices.Collect(maps.Values(examples))
 	for _, id := range slices.Sorted(maps.Keys(examples)) {
+		if slices.ContainsFunc(originals, func(original *adminpb.InstalledRewind) bool { return isSupersetOfCopy(original, examples[id]) }) {
+			continue
+		}
 		run := &rewindRun{InstalledRewind: examples[id], firstCommit: base.MaxEpoch}
 		for _, shard := range h.shards {
 			index := slices.IndexFunc(shard.GetRewinds(), run.includesRewind)
@@ -137,7 +151,7 @@ func (h *rewindHistory) listRuns() (runs []*rewindRun) {
 				commit := base.Epoch(shard.Rewinds[index].CommitEpoch)
 				run.firstCommit, run.lastCommit = min(run.firstCommit, commit), max(run.lastCommit, commit)
 			}
-			if index >= 0 || shard.GetForgottenEpoch() >= run.ComparedEpoch {
+			if index >= 0 || shard.GetForgottenEpoch() >= cmp.Or(run.ComparedEpoch, run.CommitEpoch) {
 				run.installedCount++
 			}
 		}

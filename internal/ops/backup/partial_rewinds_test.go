@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
@@ -16,7 +17,7 @@ func TestPartialEpochsFollowSecondShard(t *testing.T) {
 		return &adminpb.InstalledRewind{JobId: compared, Prefix: []byte(prefix), ShardCount: 2, TargetEpoch: target, ComparedEpoch: compared, CommitEpoch: commit}
 	}
 	reapplied := makeRewind("a", 10, 20, 70)
-	reapplied.JobId, reapplied.ShardCount = 1, 0
+	reapplied.JobId, reapplied.ShardCount = uint64(command.MakeReappliedRevertID(20, reapplied.Prefix)), 0
 	for name, test := range map[string]struct {
 		inSecondShard, inBothShards *adminpb.InstalledRewind
 		forgottenEpoch              uint64

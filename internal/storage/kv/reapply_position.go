@@ -47,7 +47,7 @@ type positionTracker struct {
 func (t *positionTracker) addJob(job *staging.Job) {
 	switch {
 	case job.Kind != command.JobReapplication:
-	case job.Phase == staging.PhaseStaging:
+	case job.Phase == staging.PhaseStaging, job.AwaitsDecision():
 		t.staged = *job
 	case job.IsRunning():
 		t.addCommittedJob(job)

@@ -2,12 +2,14 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
+	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
 func (r *shardRecord) makeWorkKey(key []byte) []byte {
@@ -32,6 +34,9 @@ func (s *reapplyShard) DeleteWorkRecord(key []byte) { s.batch.writes.Delete(s.ha
 func (p pastReader) scanWorkList(query *command.Query) (command.Page, error) {
 	if string(query.Key) == reapply.StateKey {
 		return command.Page{Items: []command.Item{{Key: query.Key, Value: p.record.copyReapplyState().AppendTo(nil)}}}, nil
+	}
+	if string(query.Key) == JobTableKey {
+		return command.Page{Items: []command.Item{{Key: query.Key, Value: cmp.Or(p.record.jobs, &staging.Table{}).AppendTo(nil)}}}, nil
 	}
 	prefix, start := p.record.makeWorkKey(nil), query.Key
 	if bytes.Compare(query.After, start) >= 0 {

@@ -22,6 +22,8 @@ type Verdict struct {
 	hasRewindWrite                bool
 	// isPresent is set if a retry, a resolution or the other export has provably executed the whole transaction.
 	isPresent bool
+	// needsRenumbering carries that field of a Transaction between the steps of a job.
+	needsRenumbering bool
 	// contents describes the validated parts for a WorkItem.
 	contents Contents
 }
@@ -29,7 +31,7 @@ type Verdict struct {
 // Encode returns the input of DecodeVerdict.
 func (v *Verdict) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(v.conflict.status), byte(v.ruleIndex)}, v.conflict.writeIndex)
-	buffer = codec.AppendBool(codec.AppendUvarint(buffer, v.writeCount), v.hasRepeatedWrite)
+	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUvarint(buffer, v.writeCount), v.needsRenumbering), v.hasRepeatedWrite)
 	return v.contents.AppendTo(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite), v.isPresent))
 }
 
@@ -40,7 +42,7 @@ func DecodeVerdict(data []byte) (v Verdict, _ error) {
 	}
 	reader := codec.MakeReader(data)
 	v.conflict.status, v.ruleIndex = command.Status(reader.ReadUint8()), int(reader.ReadUint8())
-	v.conflict.writeIndex, v.writeCount = int(reader.ReadUvarint()), int(reader.ReadUvarint())
+	v.conflict.writeIndex, v.writeCount, v.needsRenumbering = int(reader.ReadUvarint()), int(reader.ReadUvarint()), reader.ReadBool()
 	v.hasRepeatedWrite, v.hasNewWrite, v.hasRewindWrite = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	v.isPresent, v.contents = reader.ReadBool(), ReadContents(&reader)
 	return v, reader.Finish()
@@ -73,7 +75,8 @@ type Transaction struct {
 	hasOriginalResult bool
 	// sums are the results of computeSums for the last validated part.
 	sums []command.RebasedSum
-	// canRenumber is set if one entry can give the writes new versions. needsRenumbering is set if one follows a renumbered write.
+	// canRenumber is set if the writes can get new versions: in one entry, or in the job of a revert.
+	// needsRenumbering is set if one follows a renumbered write.
 	canRenumber, needsRenumbering bool
 }
 
@@ -93,12 +96,18 @@ func OpenTransaction(shard Shard, context Context, state *State, header *command
 // ResumeJob continues with the part at partIndex. verdict is empty, or the result of EncodeVerdict after the preceding part.
 func (t *Transaction) ResumeJob(verdict []byte, partIndex int) (err error) {
 	t.Verdict, err = DecodeVerdict(verdict)
-	t.PartIndex = partIndex
+	t.PartIndex, t.canRenumber, t.needsRenumbering = partIndex, t.header.IsTentative, t.Verdict.needsRenumbering
+	if t.needsRenumbering {
+		t.sums = []command.RebasedSum{{WriteIndex: command.AllWrites}}
+	}
 	return err
 }
 
 // EncodeVerdict returns what the validated parts have shown.
-func (t *Transaction) EncodeVerdict() []byte { return t.Verdict.Encode() }
+func (t *Transaction) EncodeVerdict() []byte {
+	t.Verdict.needsRenumbering = t.needsRenumbering
+	return t.Verdict.Encode()
+}
 
 // hasClientCommand is false for as long as writes have been held since the promotion.
 func (t *Transaction) hasClientCommand() bool {

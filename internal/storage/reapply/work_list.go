@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -72,6 +73,7 @@ type Contents struct {
 // AddPart counts part.
 func (c *Contents) AddPart(part *command.Reapplication) {
 	c.PartCount, c.WriteCount, c.HasRewind = c.PartCount+1, c.WriteCount+part.CountWrites(), c.HasRewind || part.HasRewindRequest()
+	c.HasRewind = c.HasRewind || slices.ContainsFunc(part.Requests, func(request command.RequestRecord) bool { return request.IsResolvedEnd() })
 	for index := range part.Writes {
 		c.Size += len(part.Writes[index].Key) + len(part.Writes[index].Value)
 	}

@@ -89,7 +89,7 @@ type Job struct {
 	Commit Entry
 	// Cursor is the index of the part of the next step.
 	Cursor int
-	// Result is the outcome. The commit sets command.StatusApplied and its own version, and a Handler may replace that.
+	// Result is the outcome. The prepare or the commit sets command.StatusApplied and its own version, and a Handler may replace that.
 	Result command.Result
 	// State belongs to the Handler. It must stay small, because the shard's record holds it.
 	State string
@@ -97,6 +97,11 @@ type Job struct {
 
 // IsRunning reports whether j locks its shard.
 func (j *Job) IsRunning() bool { return j.Phase == PhaseValidating || j.Phase == PhaseInstalling }
+
+// AwaitsDecision reports whether j has had a command.JobPrepare, and neither a commit nor a rejection.
+func (j *Job) AwaitsDecision() bool {
+	return j.Phase == PhasePrepared || j.Phase == PhaseValidating && j.Decision != (command.Decision{})
+}
 
 // GetAbandonTimeout returns AbandonTimeout or DecisionTimeout.
 func (j *Job) GetAbandonTimeout() time.Duration {
@@ -148,12 +153,12 @@ func (j *Job) CountRemainingSteps() int {
 	}
 }
 
-// GetResult returns command.StatusJobStaging with the number of parts in FailedCondition, command.StatusJobRunning,
-// command.StatusJobPrepared, or else Result with Replayed.
+// GetResult returns command.StatusJobStaging with the number of parts in FailedCondition and the Version of Decision,
+// command.StatusJobRunning, command.StatusJobPrepared, or else Result with Replayed.
 func (j *Job) GetResult() command.Result {
 	switch {
 	case j.Phase == PhaseStaging:
-		return command.Result{Status: command.StatusJobStaging, FailedCondition: j.PartCount}
+		return command.Result{Status: command.StatusJobStaging, FailedCondition: j.PartCount, Version: j.Decision.Version}
 	case j.IsRunning():
 		return command.Result{Status: command.StatusJobRunning}
 	case j.Phase == PhasePrepared:

@@ -136,7 +136,10 @@ func (t *Table) AddInstalledJob(job Job) *Table {
 }
 
 func startJob(shard Shard, job *Job, entry Entry, phase Phase) error {
-	job.Phase, job.Commit, job.Result = phase, entry, command.Result{Status: command.StatusApplied, Version: entry.GetVersion()}
+	if job.Phase != PhasePrepared { // Otherwise it has the result of the validation.
+		job.Result = command.Result{Status: command.StatusApplied}
+	}
+	job.Phase, job.Commit, job.Result.Version = phase, entry, entry.GetVersion()
 	for job.PartCount == 1 && job.IsRunning() {
 		if err := runStep(shard, job); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -117,21 +116,26 @@ func (s *scenario) dropRewindInSomeShards(isRestore bool) map[*account]state {
 	return restored
 }
 
-// resolveRewindConflicts applies each open conflict. Until the last one, a backup must have an unfinished rewind.
+// resolveRewindConflicts applies the open conflicts, which belong to one rewind. Until then, a backup must have it unfinished.
 func (s *scenario) resolveRewindConflicts() {
 	var output struct{ Conflicts []struct{ ID string } }
 	list := s.runCommand("dr", "conflicts", "list")
 	s.requireSuccess(list, nil)
 	s.decodeJSON(list.stdout, &output)
+	resolve := []string{"dr", "conflicts", "resolve", "--apply", "--reason=simulation", "--operator=simulation"}
 	for index, conflict := range output.Conflicts {
-		if id, _ := reconcile.ParseConflictID(conflict.ID); id.IsMerged {
+		id, _ := reconcile.ParseConflictID(conflict.ID)
+		if id.IsMerged {
 			s.counts["merged conflict"]++
 		}
-		if result := s.verifyNewBackup(fmt.Sprint("partial", index)); !containsAny(result.stderr, unfinishedRewindMessage) {
-			s.Failf("expected an unfinished rewind before the resolution of ID=%s: %s", conflict.ID, result)
+		if id.IsMerged || index == 0 { // The command extends to the others.
+			resolve = append(resolve, conflict.ID)
 		}
-		s.requireSuccess(s.runCommand("dr", "conflicts", "resolve", conflict.ID, "--apply", "--reason=simulation", "--operator=simulation"), nil)
 	}
+	if result := s.verifyNewBackup("partial"); !containsAny(result.stderr, unfinishedRewindMessage) {
+		s.Failf("expected an unfinished rewind before the resolution: %s", result)
+	}
+	s.requireSuccess(s.runCommand(resolve...), nil)
 }
 
 func (s *scenario) checkAccountValues(expected map[*account]state) {

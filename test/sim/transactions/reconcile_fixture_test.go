@@ -115,12 +115,7 @@ func removeSlowTransactions(d *disaster, options promotion.PromoteOptions, commi
 func dropWithoutEntries(d *disaster, options promotion.PromoteOptions, commitTransactions func()) {
 	dropTransactions(d, options, func() {
 		commitTransactions()
-		for _, p := range d.GetSiteNodes(d.GetTopology().PrimarySite) {
-			d.RunFor(20 * time.Second)
-			p.WipeDisk()
-			p.Start()
-		}
-		d.RunFor(20 * time.Second)
+		d.rebuildPrimaryNodes()
 	})
 	require.Contains(d.t, string(d.dropped), `"lacks_rejections"`)
 }

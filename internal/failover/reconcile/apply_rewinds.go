@@ -1,0 +1,140 @@
+package reconcile
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
+)
+
+// rewindCommit is the attempt to install the members of one droppedRewind.
+type rewindCommit struct {
+	jobs *reapplier.JobGroup
+	// handlers take the result of each job.
+	handlers map[*reapplier.StagedJob]resultHandler
+	// isRefused is set once any member is known not to return.
+	isRefused bool
+	// postponedReason, unless it is empty, says why only a later run can decide.
+	postponedReason Reason
+	// installedShards have installed their member in this attempt.
+	installedShards map[base.ShardID]bool
+}
+
+func newRewindCommit(leaders *reapplier.Reapplier) *rewindCommit {
+	return &rewindCommit{jobs: leaders.NewJobGroup(), handlers: map[*reapplier.StagedJob]resultHandler{}, installedShards: map[base.ShardID]bool{}}
+}
+
+// stageMember sends the parts of t. finishCommit calls handle, unless the member of another shard has a conflict.
+func (c *rewindCommit) stageMember(w *applyWindow, group *shardGroup, t *Transaction, handle resultHandler) error {
+	writer, err := w.stageJob(group, t)
+	job := &reapplier.StagedJob{Shard: t.Shard, Writer: writer}
+	c.jobs.AddJob(job)
+	c.handlers[job], w.stagedJobs = convertJobResult(handle), c.jobs
+	return err
+}
+
+// finishCommit installs the staged members, or none of them.
+func (c *rewindCommit) finishCommit(w *applyWindow) error {
+	err := w.sendCommands()
+	if w.stagedJobs = nil; err != nil {
+		return err
+	}
+	if c.isRefused {
+		return c.jobs.AbortJobs()
+	}
+	rejected, err := c.jobs.CommitJobs()
+	if c.isRefused = rejected != nil; err != nil {
+		return err
+	}
+	for job, handle := range c.handlers {
+		if rejected != nil && job != rejected {
+			continue
+		}
+		if err := handle(job.Result); err != nil {
+			return fmt.Errorf("shard=%d: %w", job.Shard, err)
+		}
+		c.installedShards[job.Shard] = rejected == nil
+	}
+	return nil
+}
+
+// refuseWithheldMember takes the reason why a member cannot return in this run.
+func (c *rewindCommit) refuseWithheldMember(reason Reason) {
+	if c.isRefused = true; reason == ReasonLaterPromotion || reason == ReasonExportOutdated {
+		c.postponedReason = reason
+	}
+}
+
+// decideRewind follows the segment before a rewind. It installs the members, or else leaves them to the next segment as conflicts.
+func (r *applyRun) decideRewind(transactions TransactionSequence) error {
+	if err := r.rewinds.refreshInstallations(r.segment, r.window.reapplier, listAvailableShards(r.promoted.affectedShards)); err != nil {
+		return err
+	}
+	rewind, commit := r.rewinds[r.segment], newRewindCommit(r.window.reapplier)
+	r.commits[rewind], commit.isRefused = commit, !rewind.isComplete()
+	if r.postponedReason != "" {
+		return nil
+	}
+	for t, err := range transactions {
+		if err == nil && t.CompleteEpoch == 0 && !t.Part.IsSet() && r.rewinds.findRewind(t.Shard, t.Version) == rewind && !rewind.installedShards[t.Shard] {
+			rewind.completeMarkers(t)
+			err = r.validateMember(commit, t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := commit.finishCommit(r.window)
+	r.postponedReason = commit.postponedReason
+	return err
+}
+
+// validateMember stages t. In a dry run, or if its shard has decided it before, it only asks for the result.
+func (r *applyRun) validateMember(commit *rewindCommit, t *Transaction) error {
+	w, outline := r.window, r.outlines[t.Shard]
+	group := outline.getGroup()
+	if w.setRules(t, outline); t.withheldReason != "" || t.IsRefused {
+		commit.refuseWithheldMember(t.withheldReason)
+	}
+	if t.IsTentative = true; commit.isRefused {
+		return nil
+	}
+	if !w.isDryRun && t.Version > outline.progress.Position {
+		return commit.stageMember(w, group, t, w.orderTransaction(group, t, func(result command.Result) error {
+			if result.Status == command.StatusApplied {
+				w.summary.countTransaction(result)
+			}
+			return nil
+		}))
+	}
+	keysBefore := maps.Clone(group.previewedKeys)
+	defer func() { group.previewedKeys = keysBefore }()
+	t.IsDryRun = true
+	return w.queueTransaction(group, t, func(result command.Result) error {
+		conflict, err := group.conflicts.describeConflict(t, result)
+		commit.isRefused = commit.isRefused || conflict != nil
+		return err
+	})
+}
+
+// followRewinds gives t, which is in the current segment, the consequences of the earlier decideRewind calls. It reports whether
+// one of those has installed t.
+func (r *applyRun) followRewinds(t *Transaction) (isInstalled bool) {
+	if r.postponedReason != "" && t.withheldReason != ReasonShardUnavailable {
+		t.withheldReason, t.After, t.WithheldStatus = r.postponedReason, 0, 0
+	}
+	rewind := r.rewinds.findRewind(t.Shard, t.Version)
+	if rewind == nil || t.Part.IsSet() {
+		return false
+	}
+	commit := r.commits[rewind]
+	if commit.installedShards[t.Shard] {
+		r.outlines[t.Shard].getGroup().decidedVersion = t.Version
+		return true
+	}
+	rewind.completeMarkers(t)
+	t.isRefusedMember = commit.isRefused && !rewind.installedShards[t.Shard]
+	return false
+}
