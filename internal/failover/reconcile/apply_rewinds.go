@@ -12,8 +12,9 @@ import (
 // rewindCommit is the attempt to install the members of one droppedRewind.
 type rewindCommit struct {
 	jobs *reapplier.JobGroup
-	// handlers take the result of each job.
-	handlers map[*reapplier.StagedJob]resultHandler
+	// handlers take the results of staged, to which they are parallel.
+	staged   []*reapplier.StagedJob
+	handlers []resultHandler
 	// isRefused is set once any member is known not to return.
 	isRefused bool
 	// postponedReason, unless it is empty, says why only a later run can decide.
@@ -23,7 +24,7 @@ type rewindCommit struct {
 }
 
 func newRewindCommit(leaders *reapplier.Reapplier) *rewindCommit {
-	return &rewindCommit{jobs: leaders.NewJobGroup(), handlers: map[*reapplier.StagedJob]resultHandler{}, installedShards: map[base.ShardID]bool{}}
+	return &rewindCommit{jobs: leaders.NewJobGroup(), installedShards: map[base.ShardID]bool{}}
 }
 
 // stageMember sends the parts of t. finishCommit calls handle, unless the member of another shard has a conflict.
@@ -31,7 +32,7 @@ func (c *rewindCommit) stageMember(w *applyWindow, group *shardGroup, t *Transac
 	writer, err := w.stageJob(group, t)
 	job := &reapplier.StagedJob{Shard: t.Shard, Writer: writer}
 	c.jobs.AddJob(job)
-	c.handlers[job], w.stagedJobs = convertJobResult(handle), c.jobs
+	c.staged, c.handlers, w.stagedJobs = append(c.staged, job), append(c.handlers, convertJobResult(handle)), c.jobs
 	return err
 }
 
@@ -48,11 +49,11 @@ func (c *rewindCommit) finishCommit(w *applyWindow) error {
 	if c.isRefused = rejected != nil; err != nil {
 		return err
 	}
-	for job, handle := range c.handlers {
+	for index, job := range c.staged {
 		if rejected != nil && job != rejected {
 			continue
 		}
-		if err := handle(job.Result); err != nil {
+		if err := c.handlers[index](job.Result); err != nil {
 			return fmt.Errorf("shard=%d: %w", job.Shard, err)
 		}
 		c.installedShards[job.Shard] = rejected == nil

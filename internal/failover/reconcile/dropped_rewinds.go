@@ -101,8 +101,9 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 
 // droppedRewind is a restore or a revert of several shards, of which some member has a write.
 type droppedRewind struct {
-	id      rewindID
-	members map[base.ShardID]*rewindMember
+	id             rewindID
+	members        []*rewindMember
+	membersByShard map[base.ShardID]*rewindMember
 	// shardCount is the number of shards that the command has changed, or an upper bound.
 	shardCount int
 	// installedShards already have the command, for example because the promotion has retained it there.
@@ -111,9 +112,9 @@ type droppedRewind struct {
 
 // isComplete reports whether all shards have r once its members are back.
 func (r *droppedRewind) isComplete() bool {
-	count := len(r.members)
-	for shard := range r.installedShards {
-		if r.members[shard] == nil {
+	count := len(r.installedShards)
+	for _, member := range r.members {
+		if !r.installedShards[member.shard] {
 			count++
 		}
 	}
@@ -130,8 +131,8 @@ func (r *droppedRewind) getEpoch() (epoch base.Epoch) {
 
 // compareRewinds orders by the log of a common shard. All of those agree, because each command locks all its shards at once.
 func compareRewinds(a, b *droppedRewind) int {
-	for shard, member := range a.members {
-		if other := b.members[shard]; other != nil {
+	for _, member := range a.members {
+		if other := b.membersByShard[member.shard]; other != nil {
 			return cmp.Compare(member.version, other.version)
 		}
 	}
@@ -193,9 +194,11 @@ func joinRewinds(members []*rewindMember) (rewinds rewindSequence) {
 	addMember := func(member *rewindMember, isMatch func(*droppedRewind) bool) {
 		index := slices.IndexFunc(rewinds, isMatch)
 		if index < 0 {
-			index, rewinds = len(rewinds), append(rewinds, &droppedRewind{id: member.id, members: map[base.ShardID]*rewindMember{}})
+			index, rewinds = len(rewinds), append(rewinds, &droppedRewind{id: member.id, membersByShard: map[base.ShardID]*rewindMember{}})
 		}
-		rewinds[index].members[member.shard] = cmp.Or(rewinds[index].members[member.shard], member)
+		if r := rewinds[index]; r.membersByShard[member.shard] == nil {
+			r.members, r.membersByShard[member.shard] = append(r.members, member), member
+		}
 	}
 	for _, member := range members {
 		if member.id != (rewindID{}) {
@@ -204,7 +207,7 @@ func joinRewinds(members []*rewindMember) (rewinds rewindSequence) {
 	}
 	for _, member := range members { // The export of a removal names a restore only in a shard that it has written.
 		isMatch := func(r *droppedRewind) bool {
-			return r.id.isRestore() && r.members[member.shard] == nil && (member.epoch == 0 || r.getEpoch() == 0 || r.getEpoch() == member.epoch)
+			return r.id.isRestore() && r.membersByShard[member.shard] == nil && (member.epoch == 0 || r.getEpoch() == 0 || r.getEpoch() == member.epoch)
 		}
 		if member.id == (rewindID{}) && slices.ContainsFunc(rewinds, isMatch) {
 			addMember(member, isMatch)
@@ -278,7 +281,7 @@ func (rewinds rewindSequence) refreshInstallations(index int, leaders *reapplier
 // findRewind returns the element that has the transaction with version as its member, or nil.
 func (rewinds rewindSequence) findRewind(shard base.ShardID, version base.Version) *droppedRewind {
 	for _, r := range rewinds {
-		if member := r.members[shard]; member != nil && member.version == version {
+		if member := r.membersByShard[shard]; member != nil && member.version == version {
 			return r
 		}
 	}
@@ -289,7 +292,7 @@ func (rewinds rewindSequence) findRewind(shard base.ShardID, version base.Versio
 // member has retained that rewind, so a transaction of one shard is in the last.
 func (rewinds rewindSequence) findSegments(shard base.ShardID, version base.Version) (first, last int) {
 	for index, r := range rewinds {
-		if member := r.members[shard]; member != nil && member.version > version {
+		if member := r.membersByShard[shard]; member != nil && member.version > version {
 			return first, index
 		} else if member != nil {
 			first = index + 1
