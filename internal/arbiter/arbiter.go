@@ -13,26 +13,16 @@
 package arbiter
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
-)
-
-const (
-	stateFile    = datadir.ArbiterFile
-	checksumSize = 8
 )
 
 // Arbiter is deterministic, and not safe for concurrent use.
@@ -45,15 +35,11 @@ type Arbiter struct {
 }
 
 // Open loads the state in directory. Unless mark proves that it is current, it continues under newID, which must be
-// random and not zero.
+// random and not zero. It fails with disk.ErrReadFailed only if no copy of the state is readable.
 func Open(directory disk.FS, mark *watermark.Record, newID uint64, logger *slog.Logger) (*Arbiter, error) {
-	content, err := disk.ReadFile(directory, stateFile)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read %s: %w", stateFile, err)
-	}
-	state, isValid := decodeState(content)
-	if err == nil && !isValid {
-		logger.Error("the state file is corrupt; starting empty", "file", stateFile)
+	state, isValid, err := readState(directory, logger)
+	if err != nil {
+		return nil, err
 	}
 	witness, isSameHistory := mark.GetWitness(state.Id)
 	if !isValid || !isSameHistory || base.LogSequence(state.Sequence) < witness.Sequence {
@@ -70,29 +56,12 @@ func Open(directory disk.FS, mark *watermark.Record, newID uint64, logger *slog.
 	return a, nil
 }
 
-// decodeState returns an empty state unless content has a valid checksum.
-func decodeState(content []byte) (state *arbiterpb.State, isValid bool) {
-	state = &arbiterpb.State{}
-	if len(content) < checksumSize || binary.LittleEndian.Uint64(content) != xxhash.Sum64(content[checksumSize:]) {
-		return state, false
-	}
-	if proto.Unmarshal(content[checksumSize:], state) != nil {
-		return &arbiterpb.State{}, false
-	}
-	return state, true
-}
-
 func (a *Arbiter) saveState(next *arbiterpb.State) error {
 	// A failed write may still reach the disk, so its sequence is never used again.
 	a.state.Sequence++
 	next.Sequence = a.state.Sequence
-	payload, err := proto.Marshal(next)
-	if err != nil {
+	if err := writeState(a.directory, next); err != nil {
 		return err
-	}
-	content := append(binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(payload)), payload...)
-	if err := disk.ReplaceFile(a.directory, stateFile, content); err != nil {
-		return fmt.Errorf("write %s: %w", stateFile, err)
 	}
 	a.watermark.BeginIncarnation(next.Id, base.Witness{Sequence: base.LogSequence(next.Sequence)}, true)
 	a.state = next

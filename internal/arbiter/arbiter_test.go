@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -89,6 +91,37 @@ func TestRepliesOfOneIDAreMonotonic(t *testing.T) {
 				require.Equal(t, earlier.StateId, reply.StateId, "seed=%d", seed)
 			}
 			replies[reply.Id] = reply
+		}
+	}
+}
+
+// unreadableFile fails each opening of one file.
+type unreadableFile struct {
+	disk.FS
+	name string
+}
+
+func (u unreadableFile) OpenFile(name string) (disk.File, error) {
+	if name == u.name {
+		return nil, disk.ErrReadFailed
+	}
+	return u.FS.OpenFile(name)
+}
+
+func TestOneDamagedFileLosesNothing(t *testing.T) {
+	for _, name := range []string{datadir.ArbiterFile, datadir.ArbiterMirrorFile} {
+		for _, isUnreadable := range []bool{false, true} {
+			h := startHost(t, 1)
+			h.sendRequest(t, 1, 2, false)
+			expected := h.sendRequest(t, 1, 0, true)
+			var directory disk.FS = unreadableFile{h.directory, name}
+			if !isUnreadable {
+				directory = h.directory
+				require.NoError(t, disk.ReplaceFile(directory, name, []byte("a wrong checksum")))
+			}
+			reopened, err := Open(directory, h.mark, 1, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			require.True(t, proto.Equal(expected, reopened.state), "file=%s isUnreadable=%t state=%v", name, isUnreadable, reopened.state)
 		}
 	}
 }

@@ -41,6 +41,10 @@ func (p *Process) runWithRebuild(ctx context.Context, errRebuild error, serve se
 			p.Cluster.ReverseSites()
 			continue
 		}
+		if errors.Is(err, errReopenRequired) {
+			p.Logger.Error("reopening the store to repair a shard", "cause", err)
+			continue
+		}
 		if !errors.Is(err, errRebuild) && !errors.Is(err, disk.ErrReadFailed) {
 			return err
 		}
@@ -73,6 +77,9 @@ func (p *Process) serveWithReadRetries(ctx context.Context, storePath string, se
 		return err
 	})
 }
+
+// errReopenRequired is the result of a serveFunc whose store is intact, unlike its memory.
+var errReopenRequired = errors.New("the store must be reopened")
 
 // errStillRunning means that a task may still use the store, so that it must not be reopened or moved.
 var errStillRunning = errors.New("a storage task is still running")

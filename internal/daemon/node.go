@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/fdlimit"
@@ -12,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/intents"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -34,7 +37,21 @@ func RunNode(ctx context.Context, process *Process) error {
 	startCollectorTuning(process.Self.CacheSize)
 	raiseProcessorCount()
 	go runHeapCollapses(ctx)
-	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.serveNode)
+	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.makeNodeServer(process.serveNode))
+}
+
+// makeNodeServer asks for the store to be reopened after damage has left an entry partly applied. Only that shard is then repaired.
+func (p *Process) makeNodeServer(serve serveFunc) serveFunc {
+	return func(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error {
+		isAvoidable, err := p.partialEntries.RecordError(serve(ctx, machineLoop, storePath, log))
+		if isAvoidable {
+			return fmt.Errorf("%w: %w", errReopenRequired, err)
+		}
+		if _, isPartial := errors.AsType[*intents.PartialEntryError](err); isPartial {
+			return node.ClassifyStorageError(err)
+		}
+		return err
+	}
 }
 
 func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) (err error) {
@@ -70,7 +87,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		RequestFilterSize: max(p.Self.CacheSize/requestFilterDivisor, kv.DefaultFilterMemorySize),
 		CheckpointSize:    int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
-		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis,
+		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis, PartialEntries: p.partialEntries,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
 		},

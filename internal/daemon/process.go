@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/net/transport"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/metrics"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // Process describes one server of a cluster file.
@@ -19,6 +20,9 @@ type Process struct {
 	// Credentials is nil if the cluster does not use TLS.
 	Credentials *security.Credentials
 	Logger      *slog.Logger
+
+	// partialEntries outlast each opening of a storage node's store.
+	partialEntries kv.PartialEntries
 }
 
 // startMonitoring serves the HTTP address of a process that has no server.Server.

@@ -38,6 +38,8 @@ type Options struct {
 	CheckpointSize int
 	// RequestFilterSize is kv.Options.FilterMemorySize.
 	RequestFilterSize int64
+	// PartialEntries is that of kv.Options.
+	PartialEntries kv.PartialEntries
 	// RemovalStepSize bounds one step of the removal of a consistent promotion. The default is kv.DefaultRemovalStepSize.
 	RemovalStepSize int
 	// FeedPageSize bounds a page of the change feed. The default and the maximum is feed.MaxPageSize.

@@ -75,7 +75,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 }
 
 func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raftlog.Contents) (err error) {
-	n.store, err = kv.Open(database, kv.Options{FilterMemorySize: n.options.RequestFilterSize})
+	n.store, err = kv.Open(database, kv.Options{FilterMemorySize: n.options.RequestFilterSize, PartialEntries: n.options.PartialEntries})
 	if err != nil {
 		return fmt.Errorf("open the applied state: %w", err)
 	}

@@ -88,6 +88,8 @@ type Process struct {
 	hasFlippedBit bool
 	// Watermark is the host's memory of the log, which a reboot erases.
 	Watermark *watermark.Record
+	// partialEntries are those of kv.Options.
+	partialEntries kv.PartialEntries
 	// isPowerOff is set while the host does not even refuse connections.
 	isPowerOff bool
 	// IsHeldDown makes Start do nothing.
@@ -190,6 +192,7 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 		Watermark:           p.Watermark,
 		HasQuarantinedStore: p.Storage.HasQuarantinedStore,
 		Basis:               p.makeBasis(),
+		PartialEntries:      p.partialEntries,
 		GetDiskUsage:        func() space.Usage { return p.DiskUsage },
 		ApplyQueueCount:     2, CheckpointSize: c.Options.CheckpointSize, MaxArchiveSize: c.Options.MaxArchiveSize,
 		RemovalStepSize: removalStepSize, FeedPageSize: c.Options.FeedPageSize,
@@ -217,6 +220,7 @@ func (p *Process) ListQuarantinedSources() (sources []offline.Source) {
 
 // handleStop does what the daemon and its supervisor do when a machine stops itself.
 func (p *Process) handleStop(cause error) {
+	partial, isPartial := errors.AsType[*intents.PartialEntryError](cause)
 	c := p.Cluster
 	c.Logf("%s stopped: %v", p, cause)
 	p.endRun()
@@ -232,7 +236,8 @@ func (p *Process) handleStop(cause error) {
 		p.Start()
 	case errors.Is(cause, version.ErrUnsupported) && p.Versions != (version.Range{}):
 		p.VersionError = cause
-	case errors.Is(cause, errInjected), errors.Is(cause, intents.ErrPartlyApplied) && strings.Contains(cause.Error(), errInjected.Error()):
+	case errors.Is(cause, errInjected), isPartial && errors.Is(partial.Cause, errInjected):
+		_, _ = p.partialEntries.RecordError(cause) // A repeated failure is transient too, so it needs no rebuild.
 		c.Counts["stop on I/O error"]++
 		c.Schedule(c.DrawDuration(100*time.Millisecond, 3*time.Second), p.Start)
 	default:

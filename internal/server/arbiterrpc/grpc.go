@@ -7,13 +7,22 @@ import (
 	"sync"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/puvela/twinkv/internal/arbiter"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/net/security"
+)
+
+// The operations in the access log.
+const (
+	operationRecord = "arbiter.record"
+	operationQuery  = "arbiter.query"
+	operationFence  = "arbiter.fence"
 )
 
 // Service serves an Arbiter over gRPC.
@@ -22,28 +31,35 @@ type Service struct {
 	mutex       sync.Mutex
 	arbiter     *arbiter.Arbiter
 	credentials *security.Credentials
+	accessLog   *access.Log
 }
 
 // NewService takes ownership of arbiter, and passes its revoked names to credentials, which may be nil.
-func NewService(arbiter *arbiter.Arbiter, credentials *security.Credentials) *Service {
+func NewService(arbiter *arbiter.Arbiter, credentials *security.Credentials, accessLog *access.Log) *Service {
 	credentials.RevokeNames(arbiter.ListRevokedNames())
-	return &Service{arbiter: arbiter, credentials: credentials}
+	return &Service{arbiter: arbiter, credentials: credentials, accessLog: accessLog}
 }
 
 // Execute lets an operator fence or query, and a controller record.
 func (s *Service) Execute(ctx context.Context, request *arbiterpb.Request) (*arbiterpb.State, error) {
-	role := security.RoleNode
-	if request.Fence || request.IsQuery {
-		role = security.RoleOperator
+	role, operation := security.RoleNode, operationRecord
+	if request.IsQuery {
+		role, operation = security.RoleOperator, operationQuery
+	} else if request.Fence {
+		role, operation = security.RoleOperator, operationFence
 	}
-	caller := security.GetGRPCCaller(ctx)
-	if err := caller.CheckRole(role); err != nil {
+	var remoteAddress string
+	if remote, isKnown := peer.FromContext(ctx); isKnown {
+		remoteAddress = remote.Addr.String()
+	}
+	guard := s.accessLog.NewGuard(security.GetGRPCCaller(ctx), remoteAddress)
+	s.mutex.Lock() // The request that has the mutex may revoke the caller's name.
+	defer s.mutex.Unlock()
+	if err := guard.CheckRole(operation, role); err != nil {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if name := caller.GetName(); s.credentials.GetRevocationFlag(name).Load() {
-		return nil, status.Error(codes.PermissionDenied, security.MakeRevocationError(name).Error())
+	if role == security.RoleOperator {
+		guard.RecordCall(operation, access.Counts{RequestCount: 1})
 	}
 	state, err := s.arbiter.ExecuteRequest(request)
 	s.credentials.RevokeNames(s.arbiter.ListRevokedNames())

@@ -13,6 +13,7 @@ const (
 	StateDirectory = "state"
 	// QuarantinePrefix starts the names of earlier stores. They are never deleted automatically.
 	QuarantinePrefix = "quarantine-"
-	// ArbiterFile is all that the arbiter's data directory holds: a checksum and an arbiterpb.State.
-	ArbiterFile = "arbiter.state"
+	// ArbiterFile holds a checksum and an arbiterpb.State. ArbiterMirrorFile is its copy, and is written after it.
+	ArbiterFile       = "arbiter.state"
+	ArbiterMirrorFile = "arbiter.mirror"
 )

@@ -89,7 +89,10 @@ func (d *Directory) CreateFile(name string) (File, error) {
 }
 
 // OpenFile implements FS.
-func (d *Directory) OpenFile(name string) (File, error) { return d.openFile(name, d.openFlag) }
+func (d *Directory) OpenFile(name string) (File, error) {
+	file, err := d.openFile(name, d.openFlag)
+	return file, ClassifyReadError(err) // The sector of its inode may be unreadable.
+}
 
 func (d *Directory) openFile(name string, flag int) (File, error) {
 	file, err := os.OpenFile(filepath.Join(d.path, name), flag, 0o600)

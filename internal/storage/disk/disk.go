@@ -87,7 +87,7 @@ func ReadFile(directory FS, name string) (data []byte, err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	size, err := file.GetSize()
 	if err != nil {
-		return nil, err
+		return nil, ClassifyReadError(err)
 	}
 	data = make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)

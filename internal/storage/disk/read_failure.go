@@ -45,8 +45,10 @@ func ClassifyReadError(err error) error {
 type ReadRetrier struct {
 	// Directories hold the files that are read.
 	Directories []string
-	Interval    time.Duration
-	Logger      *slog.Logger
+	// TestDevice, if set, fails while the device is unavailable. It serves a directory with too few files to tell.
+	TestDevice func() error
+	Interval   time.Duration
+	Logger     *slog.Logger
 }
 
 // RetryReads repeats attempt while it fails with ErrReadFailed. It returns that error only after maxReadFailureCount
@@ -58,7 +60,7 @@ func (r ReadRetrier) RetryReads(ctx context.Context, attempt func() error) error
 			return err
 		}
 		isUnavailable := slices.ContainsFunc(r.Directories, func(path string) bool { return isDeviceUnavailable(path, readFirstBlock) })
-		if isUnavailable {
+		if isUnavailable = isUnavailable || r.TestDevice != nil && r.TestDevice() != nil; isUnavailable {
 			failureCount = 0
 		} else if failureCount == maxReadFailureCount {
 			return err

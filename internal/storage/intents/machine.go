@@ -1,16 +1,22 @@
 package intents
 
 import (
-	"errors"
-	"fmt"
-
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
-// ErrPartlyApplied reports a read that has succeeded before the first change of an entry, and failed afterwards. The changes
-// must not be committed.
-var ErrPartlyApplied = errors.New("an entry with steps is partly applied")
+// PartialEntryError reports a read that has failed after the first change of an entry. The changes must not be committed. It does
+// not wrap Cause, whose class would tell the caller that nothing has changed.
+type PartialEntryError struct {
+	Shard base.ShardID
+	Index base.LogIndex
+	Cause error
+}
+
+func (e *PartialEntryError) Error() string {
+	return "an entry with steps is partly applied: " + e.Cause.Error()
+}
 
 // Machine applies entries, of any shards. It keeps only scratch space between them.
 type Machine struct {
@@ -28,7 +34,7 @@ type Machine struct {
 }
 
 // ApplySteps applies the encoded steps in data, and keeps table equal to the records of shard. The results are valid until the
-// next call. After any error but ErrPartlyApplied, shard and table are unchanged.
+// next call. After any error but a PartialEntryError, shard and table are unchanged.
 func (m *Machine) ApplySteps(shard Shard, table *transaction.Table, entry Entry, data []byte) ([]transaction.StepResult, error) {
 	m.shard, m.table, m.entry = shard, table, entry
 	clear(m.results)
@@ -45,22 +51,20 @@ func (m *Machine) ApplySteps(shard Shard, table *transaction.Table, entry Entry,
 		step := &m.steps[index]
 		m.results = append(m.results, transaction.StepResult{Kind: step.Kind, Attempt: step.Attempt, Status: transaction.StatusDone})
 		result := &m.results[index]
+		if !m.isFirstPrepare(index) {
+			shard.BeginChanges()
+		}
 		if err := m.applyStep(index, result); err != nil && m.isFirstPrepare(index) {
 			return nil, err
 		} else if err != nil {
-			return nil, makePartialError(err)
+			return nil, &PartialEntryError{entry.Shard, entry.Index, err}
 		}
 		table.ApplyResult(result)
 	}
 	if err := shard.FinishEntry(); err != nil {
-		return nil, makePartialError(err)
+		return nil, &PartialEntryError{entry.Shard, entry.Index, err}
 	}
 	return m.results, nil
-}
-
-// makePartialError does not wrap cause, whose class would tell the caller that nothing has changed.
-func makePartialError(cause error) error {
-	return fmt.Errorf("%w: %s", ErrPartlyApplied, cause.Error())
 }
 
 func (m *Machine) decodeSteps(data []byte) (err error) {

@@ -33,6 +33,8 @@ type Shard interface {
 	// GetRecoveryVersion returns the first version after the shard's last recovery, or zero without one.
 	GetRecoveryVersion() base.Version
 
+	// BeginChanges tells that an error would leave the entry partly applied. Later calls must read only what they need.
+	BeginChanges()
 	// LoadPart performs the reads of WritePart and StoreResult.
 	LoadPart(intent *transaction.Intent) error
 	// WritePart performs the writes of commit.Intent, and stores its receipt. It writes nothing if a salvage has dropped a counter, and an addition

@@ -32,6 +32,8 @@ type Batch struct {
 	writtenIntent *transaction.Intent
 	// singleWrite describes the command of a client while its write is performed.
 	singleWrite singleWriteKind
+	// defersFilterExtension is set while a failed read would leave entry partly applied.
+	defersFilterExtension bool
 	// needsResults is set if the caller of Apply receives the result of entry.
 	needsResults bool
 	// reappliedRewinds are the dropped restores and reverts that entry has completed so far. They lack their Commit.

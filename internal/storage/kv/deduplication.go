@@ -209,7 +209,7 @@ func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash
 func (b *Batch) findRequest(handle *shardHandle, requestID []byte, requestHash uint64) (requestRecord, bool, error) {
 	for distance := range uint32(periodCount) {
 		filter, period := &handle.filters[distance], handle.clock.period-distance
-		if filter.state == filterIncomplete {
+		if filter.state == filterIncomplete && !b.defersFilterExtension {
 			if err := b.extendFilter(handle, filter, period); err != nil {
 				return requestRecord{}, false, err
 			}

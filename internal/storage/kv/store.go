@@ -41,6 +41,8 @@ type Options struct {
 	// FilterMemorySize limits the filters that avoid an engine lookup for a new request ID, which need
 	// about 3 bytes per remembered ID. It affects only speed. The default is DefaultFilterMemorySize.
 	FilterMemorySize int64
+	// PartialEntries each fail with ErrCorrupt once.
+	PartialEntries PartialEntries
 }
 
 // Store is the applied state of all shards of one node.
@@ -51,6 +53,8 @@ type Store struct {
 	damage        damageSet
 	// hasVersion3 to hasVersion6 are set once the cluster version allows the formats of that version.
 	hasVersion3, hasVersion4, hasVersion5, hasVersion6 atomic.Bool
+	// partialEntries has a flag for each of Options.PartialEntries, which its refusal sets.
+	partialEntries map[entryPosition]*atomic.Bool
 	// isFeedEnabled is the last argument of SetFeedEnabled.
 	isFeedEnabled atomic.Bool
 	// mayNeedExpiry is set once the record of any shard needs PollExpiry.
@@ -71,6 +75,7 @@ func Open(database engine.Engine, options Options) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{engine: database, windowSeconds: windowSeconds, damage: damageSet{shards: map[base.ShardID]bool{}}}
+	s.partialEntries = options.PartialEntries.makeRefusalFlags()
 	s.filterBudget.remainingSize.Store(cmp.Or(options.FilterMemorySize, DefaultFilterMemorySize))
 	prefix := []byte{byte(schema.KindShard)}
 	err = engine.ScanValues(database, prefix, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {

@@ -39,6 +39,8 @@ func (b *Batch) openTransactionShard(handle *shardHandle) *transactionShard {
 	return s
 }
 
+func (s *transactionShard) BeginChanges() { s.batch.defersFilterExtension = true }
+
 func (s *transactionShard) IsReserved(key []byte) bool {
 	return s.preparedJob != nil && bytes.HasPrefix(key, []byte(s.preparedJob.Prefix))
 }

@@ -85,6 +85,9 @@ func (h *shardHandle) updateTransactionSummary() {
 
 // applySteps executes b.command.Steps.
 func (b *Batch) applySteps(handle *shardHandle, version base.Version) (command.Result, error) {
+	if err := b.store.refusePartialEntry(handle.Shard, b.entry.Index); err != nil {
+		return command.Result{}, err
+	}
 	table, err := handle.loadTransactions(b.reader)
 	if err != nil {
 		return command.Result{}, err
@@ -103,6 +106,7 @@ func (b *Batch) applySteps(handle *shardHandle, version base.Version) (command.R
 	shard := b.openTransactionShard(handle)
 	err = handle.performRecordedWrites(func() (err error) {
 		results, err = b.machine.ApplySteps(shard, table, entry, b.command.Steps)
+		b.defersFilterExtension = false
 		return err
 	})
 	if err != nil {

@@ -140,3 +140,20 @@ func TestRemovedNodeForwardsNothingAndRefusesRevokedCertificate(t *testing.T) {
 		return strings.Contains(strings.ReplaceAll(response, " ", ""), `"stale":true`)
 	})
 }
+
+func TestArbiterLogsFenceAndRefusal(t *testing.T) {
+	t.Parallel()
+	f := &privilegeFixture{Fixture: e2e.Start(t, devcluster.Options{TLS: true, HasArbiter: true, ControllersPerSite: 1})}
+	f.file = f.LoadConfig()
+	f.RunWithClusterFile("cert", "issue", "reader", "--role=read")
+	for identity, expectedError := range map[string]string{"reader": "permission denied", config.DefaultIdentity: "neither may be zero"} {
+		_, err := arbiterrpc.SendRequest(f.Context, rpc.Endpoints{TLS: f.loadSource(identity)}, f.file.Arbiter.Addresses.GRPC, &arbiterpb.Request{Fence: true})
+		require.ErrorContains(t, err, expectedError)
+	}
+	f.file.Nodes = []config.Node{*f.file.Arbiter}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Subset(t, f.sumAccessLog(), map[string]float64{
+			"reader arbiter.fence refused - request_count": 1, "operator arbiter.fence permitted - request_count": 1,
+		})
+	}, time.Minute, 200*time.Millisecond)
+}
