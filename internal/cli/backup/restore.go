@@ -106,6 +106,9 @@ func printRestoreReport(globals *cmdutil.Globals, command *cobra.Command, report
 	if report.FormatVersion == 1 {
 		fmt.Fprintln(command.ErrOrStderr(), "A backup of format version 1 has no request IDs: a retry of an unconditional write applies again.")
 	}
+	if len(report.RevokedNames) > 0 {
+		command.PrintErrf("Revoked the certificate names %q, as in the backup. Repeat each later `twinkv cert revoke`.\n", report.RevokedNames)
+	}
 	return globals.PrintResult(command, report, func(t *cmdutil.Table) {
 		addSummaryRows(t, &report.Summary)
 		if report.Extra.Count+report.Split.Count == 0 {

@@ -33,7 +33,7 @@ func (g *Globals) ResolveBackupCluster(command *cobra.Command) (backup.Cluster, 
 	endpoints, err := g.ResolveEndpoints()
 	return backup.Cluster{
 		PartSize: g.Environment.JobPartSize,
-		Dial:     endpoints.Dial,
+		Dial:     endpoints.Dial, Revocations: revocationAccess{g.MakeAdminClient()},
 		FetchShardMap: func(ctx context.Context) (*twinkvv1.ShardMap, error) {
 			return g.MakeAdminClient().FetchShardMap(ctx, endpoints)
 		},

@@ -2982,6 +2982,111 @@ func (x *PathCheckResult) GetUnansweredNodes() []uint32 {
 	return nil
 }
 
+// DeferredEvents is what a storage node persists of the audit events that no controller leader has taken yet.
+type DeferredEvents struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*DeferredEvent       `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredEvents) Reset() {
+	*x = DeferredEvents{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredEvents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredEvents) ProtoMessage() {}
+
+func (x *DeferredEvents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredEvents.ProtoReflect.Descriptor instead.
+func (*DeferredEvents) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *DeferredEvents) GetEvents() []*DeferredEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+type DeferredEvent struct {
+	state          protoimpl.MessageState       `protogen:"open.v1"`
+	Actor          string                       `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	Request        *v1.RecordBackupEventRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	OccurredUnixNs int64                        `protobuf:"varint,3,opt,name=occurred_unix_ns,json=occurredUnixNs,proto3" json:"occurred_unix_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeferredEvent) Reset() {
+	*x = DeferredEvent{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredEvent) ProtoMessage() {}
+
+func (x *DeferredEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredEvent.ProtoReflect.Descriptor instead.
+func (*DeferredEvent) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DeferredEvent) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *DeferredEvent) GetRequest() *v1.RecordBackupEventRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *DeferredEvent) GetOccurredUnixNs() int64 {
+	if x != nil {
+		return x.OccurredUnixNs
+	}
+	return 0
+}
+
 var File_internal_controller_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_control_proto_rawDesc = "" +
@@ -3291,7 +3396,13 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"isResponse\x12\x18\n" +
 	"\apadding\x18\x02 \x01(\fR\apadding\"<\n" +
 	"\x0fPathCheckResult\x12)\n" +
-	"\x10unanswered_nodes\x18\x01 \x03(\rR\x0funansweredNodes*`\n" +
+	"\x10unanswered_nodes\x18\x01 \x03(\rR\x0funansweredNodes\"G\n" +
+	"\x0eDeferredEvents\x125\n" +
+	"\x06events\x18\x01 \x03(\v2\x1d.twinkv.control.DeferredEventR\x06events\"\x8e\x01\n" +
+	"\rDeferredEvent\x12\x14\n" +
+	"\x05actor\x18\x01 \x01(\tR\x05actor\x12=\n" +
+	"\arequest\x18\x02 \x01(\v2#.twinkv.v1.RecordBackupEventRequestR\arequest\x12(\n" +
+	"\x10occurred_unix_ns\x18\x03 \x01(\x03R\x0eoccurredUnixNs*`\n" +
 	"\fBarrierPhase\x12\x1d\n" +
 	"\x19BARRIER_PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12BARRIER_PHASE_HOLD\x10\x01\x12\x19\n" +
@@ -3310,54 +3421,57 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
-	(BarrierPhase)(0),            // 0: twinkv.control.BarrierPhase
-	(*Envelope)(nil),             // 1: twinkv.control.Envelope
-	(*Report)(nil),               // 2: twinkv.control.Report
-	(*DirectiveReceipt)(nil),     // 3: twinkv.control.DirectiveReceipt
-	(*ProcessConfiguration)(nil), // 4: twinkv.control.ProcessConfiguration
-	(*Load)(nil),                 // 5: twinkv.control.Load
-	(*DiskSpace)(nil),            // 6: twinkv.control.DiskSpace
-	(*LatencyBucket)(nil),        // 7: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),      // 8: twinkv.control.ShardConditions
-	(*ConditionGroup)(nil),       // 9: twinkv.control.ConditionGroup
-	(*PeerSummary)(nil),          // 10: twinkv.control.PeerSummary
-	(*Directive)(nil),            // 11: twinkv.control.Directive
-	(*ControllerEvidence)(nil),   // 12: twinkv.control.ControllerEvidence
-	(*Admission)(nil),            // 13: twinkv.control.Admission
-	(*TopologyUpdate)(nil),       // 14: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),            // 15: twinkv.control.Promotion
-	(*AdminRequest)(nil),         // 16: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),        // 17: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),          // 18: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),          // 19: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),     // 20: twinkv.control.MembershipRecord
-	(*LogEnd)(nil),               // 21: twinkv.control.LogEnd
-	(*StateQuery)(nil),           // 22: twinkv.control.StateQuery
-	(*StateAnswer)(nil),          // 23: twinkv.control.StateAnswer
-	(*StateDetails)(nil),         // 24: twinkv.control.StateDetails
-	(*PathProbe)(nil),            // 25: twinkv.control.PathProbe
-	(*PathCheckResult)(nil),      // 26: twinkv.control.PathCheckResult
-	(*DiskReport)(nil),           // 27: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),             // 28: twinkv.v1.Alarm
-	(*lossespb.Ledger)(nil),      // 29: twinkv.losses.Ledger
-	(*v1.NodeSpec)(nil),          // 30: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),      // 31: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),       // 32: twinkv.v1.ShardCondition
-	(*Witness)(nil),              // 33: twinkv.control.Witness
-	(*ClusterState)(nil),         // 34: twinkv.control.ClusterState
-	(*v1.Settings)(nil),          // 35: twinkv.v1.Settings
-	(*NodeSet)(nil),              // 36: twinkv.control.NodeSet
-	(*v1.Status)(nil),            // 37: twinkv.v1.Status
-	(*DiskDirective)(nil),        // 38: twinkv.control.DiskDirective
-	(*Node)(nil),                 // 39: twinkv.control.Node
-	(*LayoutChanges)(nil),        // 40: twinkv.control.LayoutChanges
-	(*v1.StateIdRange)(nil),      // 41: twinkv.v1.StateIdRange
-	(*v1.AuditEvent)(nil),        // 42: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),            // 43: google.protobuf.Any
-	(*Image)(nil),                // 44: twinkv.control.Image
-	(*PromotionRecord)(nil),      // 45: twinkv.control.PromotionRecord
+	(BarrierPhase)(0),                   // 0: twinkv.control.BarrierPhase
+	(*Envelope)(nil),                    // 1: twinkv.control.Envelope
+	(*Report)(nil),                      // 2: twinkv.control.Report
+	(*DirectiveReceipt)(nil),            // 3: twinkv.control.DirectiveReceipt
+	(*ProcessConfiguration)(nil),        // 4: twinkv.control.ProcessConfiguration
+	(*Load)(nil),                        // 5: twinkv.control.Load
+	(*DiskSpace)(nil),                   // 6: twinkv.control.DiskSpace
+	(*LatencyBucket)(nil),               // 7: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),             // 8: twinkv.control.ShardConditions
+	(*ConditionGroup)(nil),              // 9: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),                 // 10: twinkv.control.PeerSummary
+	(*Directive)(nil),                   // 11: twinkv.control.Directive
+	(*ControllerEvidence)(nil),          // 12: twinkv.control.ControllerEvidence
+	(*Admission)(nil),                   // 13: twinkv.control.Admission
+	(*TopologyUpdate)(nil),              // 14: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),                   // 15: twinkv.control.Promotion
+	(*AdminRequest)(nil),                // 16: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),               // 17: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),                 // 18: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),                 // 19: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),            // 20: twinkv.control.MembershipRecord
+	(*LogEnd)(nil),                      // 21: twinkv.control.LogEnd
+	(*StateQuery)(nil),                  // 22: twinkv.control.StateQuery
+	(*StateAnswer)(nil),                 // 23: twinkv.control.StateAnswer
+	(*StateDetails)(nil),                // 24: twinkv.control.StateDetails
+	(*PathProbe)(nil),                   // 25: twinkv.control.PathProbe
+	(*PathCheckResult)(nil),             // 26: twinkv.control.PathCheckResult
+	(*DeferredEvents)(nil),              // 27: twinkv.control.DeferredEvents
+	(*DeferredEvent)(nil),               // 28: twinkv.control.DeferredEvent
+	(*DiskReport)(nil),                  // 29: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),                    // 30: twinkv.v1.Alarm
+	(*lossespb.Ledger)(nil),             // 31: twinkv.losses.Ledger
+	(*v1.NodeSpec)(nil),                 // 32: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),             // 33: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),              // 34: twinkv.v1.ShardCondition
+	(*Witness)(nil),                     // 35: twinkv.control.Witness
+	(*ClusterState)(nil),                // 36: twinkv.control.ClusterState
+	(*v1.Settings)(nil),                 // 37: twinkv.v1.Settings
+	(*NodeSet)(nil),                     // 38: twinkv.control.NodeSet
+	(*v1.Status)(nil),                   // 39: twinkv.v1.Status
+	(*DiskDirective)(nil),               // 40: twinkv.control.DiskDirective
+	(*Node)(nil),                        // 41: twinkv.control.Node
+	(*LayoutChanges)(nil),               // 42: twinkv.control.LayoutChanges
+	(*v1.StateIdRange)(nil),             // 43: twinkv.v1.StateIdRange
+	(*v1.AuditEvent)(nil),               // 44: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),                   // 45: google.protobuf.Any
+	(*Image)(nil),                       // 46: twinkv.control.Image
+	(*PromotionRecord)(nil),             // 47: twinkv.control.PromotionRecord
+	(*v1.RecordBackupEventRequest)(nil), // 48: twinkv.v1.RecordBackupEventRequest
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
@@ -3372,63 +3486,65 @@ var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	25, // 9: twinkv.control.Envelope.path_probe:type_name -> twinkv.control.PathProbe
 	26, // 10: twinkv.control.Envelope.path_check_result:type_name -> twinkv.control.PathCheckResult
 	5,  // 11: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	27, // 12: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	28, // 13: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	29, // 12: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	30, // 13: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 14: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
 	3,  // 15: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
-	29, // 16: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
-	30, // 17: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	31, // 18: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	31, // 16: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
+	32, // 17: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	33, // 18: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
 	10, // 19: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
 	10, // 20: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
 	7,  // 21: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
 	8,  // 22: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
 	6,  // 23: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
 	9,  // 24: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	32, // 25: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	33, // 26: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	34, // 27: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
+	34, // 25: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	35, // 26: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	36, // 27: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
 	13, // 28: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
 	14, // 29: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	35, // 30: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	36, // 31: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	37, // 32: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	38, // 33: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	37, // 30: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	38, // 31: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	39, // 32: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	40, // 33: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
 	0,  // 34: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	36, // 35: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
-	33, // 36: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	39, // 37: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	40, // 38: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	41, // 39: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	38, // 35: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	35, // 36: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	41, // 37: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	42, // 38: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	43, // 39: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
 	14, // 40: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	35, // 41: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	42, // 42: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	43, // 43: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	43, // 44: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	33, // 45: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	44, // 46: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	42, // 47: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	29, // 48: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
-	39, // 49: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
+	37, // 41: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	44, // 42: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	45, // 43: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	45, // 44: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	35, // 45: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	46, // 46: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	44, // 47: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	31, // 48: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
+	41, // 49: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
 	21, // 50: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	28, // 51: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	30, // 51: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
 	4,  // 52: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	36, // 53: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	36, // 54: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	38, // 53: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	38, // 54: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
 	14, // 55: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	35, // 56: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	37, // 56: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
 	24, // 57: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
 	20, // 58: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
-	34, // 59: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
-	34, // 60: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
-	33, // 61: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
-	33, // 62: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
-	45, // 63: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	36, // 59: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
+	36, // 60: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
+	35, // 61: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
+	35, // 62: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
+	47, // 63: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
+	28, // 64: twinkv.control.DeferredEvents.events:type_name -> twinkv.control.DeferredEvent
+	48, // 65: twinkv.control.DeferredEvent.request:type_name -> twinkv.v1.RecordBackupEventRequest
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -3447,7 +3563,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,6 @@
 //
 // Nodes log the certificate of each recovery step, with the message "received a recovery step", and of each call that
 // copies or imports shards. Outside a recorded backup, restore or revert, those calls are in the audit log too, once in 10
-// minutes for each method, if a controller leader is reachable. To learn the revoked names, a starting node delays its
+// minutes for each method, as soon as a controller leader is reachable. To learn the revoked names, a starting node delays its
 // clients for up to 3 s, and asks the controller leader or, unless its machine has rebooted, its peers.
 package access

@@ -90,6 +90,7 @@ type Agent struct {
 	// calls wait for the leader's response. callSerial is the ID of the latest one.
 	calls      []*adminCall
 	callSerial uint64
+	deferred   deferredEvents
 	// lastStatus is the last summary that a leader has sent, or nil.
 	lastStatus *twinkvv1.Status
 }
@@ -132,6 +133,7 @@ func (a *Agent) Advance() env.Instant {
 		a.drift.ExpireAlarms(now)
 		a.nextReportAt = now.Add(a.sendReport(now))
 		a.offerPromotion(now)
+		a.submitDeferredEvent(now)
 	}
 	return min(a.nextReportAt, a.advanceCalls(now))
 }

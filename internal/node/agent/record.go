@@ -101,6 +101,8 @@ func (a *Agent) loadRecords() {
 	a.loadRecord(modeRecordKey, a.record)
 	a.loadRecord(membershipRecordKey, &membership)
 	a.durableRecord = a.record
+	a.deferred.stored = &controlpb.DeferredEvents{}
+	a.loadRecord(deferredEventsRecordKey, a.deferred.stored)
 	a.controlCopy.saved = &controlpb.ClusterState{}
 	a.loadRecord(copyRecordKey, a.controlCopy.saved)
 	a.controlCopy.durable = a.controlCopy.saved

@@ -3,11 +3,11 @@ package adminclient
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/ops/failoverclient"
 	"github.com/puvela/twinkv/internal/ops/retry"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
@@ -16,8 +16,7 @@ import (
 // revocationTimeout bounds the wait for the nodes to store a revocation.
 const revocationTimeout = 5 * time.Second
 
-// RevokeName adds name to the revoked ones. It then asks each storage node for its stored settings, which a promotion would
-// start from, and returns the nodes, and the arbiter, that do not show the revocation.
+// RevokeName is RevokeNames for a cluster with TLS.
 func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1.OperationResponse, lackingNodes []string, err error) {
 	endpoints, err := c.ResolveEndpoints()
 	if err != nil {
@@ -26,8 +25,19 @@ func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1
 	if endpoints.TLS == nil {
 		return nil, nil, classifiedError{errors.New("the connection has no TLS, so no certificate can be revoked"), ErrInvalidRequest}
 	}
+	return c.RevokeNames(ctx, []string{name})
+}
+
+// RevokeNames adds all of names to the revoked ones, or none. It then asks each storage node for its stored settings, which a
+// promotion would start from, and returns the nodes, and the arbiter, that do not show the revocation.
+func (c Client) RevokeNames(ctx context.Context, names []string) (response *twinkvv1.OperationResponse, lackingNodes []string, err error) {
+	endpoints, err := c.ResolveEndpoints()
+	if err != nil {
+		return nil, nil, err
+	}
+	hasAllNames := func(stored []string) bool { return len(topology.MakeNameList(stored).ListMissing(names)) == 0 }
 	response, err = c.ChangeCluster(ctx, func(ctx context.Context, admin twinkvv1.AdminClient) (*twinkvv1.OperationResponse, error) {
-		return admin.UpdateSettings(ctx, &twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{RevokedNames: []string{name}}})
+		return admin.UpdateSettings(ctx, &twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{RevokedNames: names}})
 	})
 	if err != nil {
 		return nil, nil, err
@@ -41,7 +51,7 @@ func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1
 		lackingNodes = nil
 		var arbiterAddress string
 		for _, node := range view.ListNodes() {
-			if settings := view.States[node.ID].GetMembership().GetSettings(); slices.Contains(settings.GetRevokedNames(), name) {
+			if settings := view.States[node.ID].GetMembership().GetSettings(); hasAllNames(settings.GetRevokedNames()) {
 				arbiterAddress = settings.GetArbiterAddress()
 			} else {
 				lackingNodes = append(lackingNodes, node.Name)
@@ -49,7 +59,7 @@ func (c Client) RevokeName(ctx context.Context, name string) (response *twinkvv1
 		}
 		if arbiterAddress != "" {
 			state, err := arbiterrpc.SendRequest(ctx, endpoints, arbiterAddress, &arbiterpb.Request{IsQuery: true})
-			if err != nil || !slices.Contains(state.RevokedNames, name) {
+			if err != nil || !hasAllNames(state.RevokedNames) {
 				lackingNodes = append(lackingNodes, "the arbiter")
 			}
 		}

@@ -122,10 +122,10 @@ func TestVerifyDetectsDamage(t *testing.T) {
 
 func TestVerifyRefusesNewerFormat(t *testing.T) {
 	directory, m, _ := buildBackup(t)
-	m.FormatVersion = multiTagFormatVersion + 1
+	m.FormatVersion = revocationFormatVersion + 1
 	require.NoError(t, writeManifest(wrapMemory(directory), m))
 	_, err := verifyDirectory(t, directory)
-	require.ErrorContains(t, err, "format_version=8")
+	require.ErrorContains(t, err, "format_version=9")
 }
 
 func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {

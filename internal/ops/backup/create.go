@@ -114,6 +114,11 @@ func (c *creator) writeFiles(ctx context.Context) error {
 	if err := c.copySnapshot(ctx); err != nil {
 		return err
 	}
+	revocations, err := c.nodes.fetchRevocations(ctx)
+	if err != nil {
+		return err
+	}
+	c.manifest.Revocations = revocations
 	c.manifest.FinishedAt, c.manifest.PrimaryShardCount = time.Now().UTC(), int(c.primaryShardCount.Load())
 	return writeManifest(c.directory, c.manifest)
 }

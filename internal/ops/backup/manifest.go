@@ -28,7 +28,9 @@ const (
 	encryptedFormatVersion = 6
 	// multiTagFormatVersion is that of a manifest with HasMultiTagCommit.
 	multiTagFormatVersion = 7
-	manifestName          = "manifest.json"
+	// revocationFormatVersion is that of a manifest with Revocations.
+	revocationFormatVersion = 8
+	manifestName            = "manifest.json"
 	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
@@ -125,6 +127,8 @@ type manifest struct {
 	PartialRewinds []partialRewind `json:"partial_rewinds,omitempty"`
 	// HasMultiTagCommit is adminpb.CopySummary.HasMultiTagCommit of any shard.
 	HasMultiTagCommit bool `json:"has_multi_tag_commit,omitempty"`
+	// Revocations are those of the cluster at the end of the backup.
+	Revocations *revocationList `json:"revocations,omitempty"`
 	// Checksum is the result of computeChecksum.
 	Checksum string `json:"checksum,omitempty"`
 
@@ -168,6 +172,9 @@ func writeManifest(directory filestore.Directory, m *manifest) (err error) {
 	if m.HasMultiTagCommit {
 		m.FormatVersion = multiTagFormatVersion
 	}
+	if m.Revocations != nil {
+		m.FormatVersion = revocationFormatVersion
+	}
 	m.Checksum, err = m.computeChecksum()
 	if err != nil {
 		return err
@@ -195,8 +202,8 @@ func readManifest(directory filestore.Directory) (*manifest, error) {
 	if err := json.Unmarshal(data, m); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestName, err)
 	}
-	if m.FormatVersion < 1 || m.FormatVersion > multiTagFormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, multiTagFormatVersion)
+	if m.FormatVersion < 1 || m.FormatVersion > revocationFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d; this program supports versions 1 to %d", manifestName, m.FormatVersion, revocationFormatVersion)
 	}
 	if m.ShardCount < 1 || len(m.Shards) != m.ShardCount || m.computeTotals() != m.Totals {
 		return nil, fmt.Errorf("%w: the shards of %s do not add up to its totals", ErrDamaged, manifestName)

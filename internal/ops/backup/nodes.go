@@ -46,6 +46,8 @@ type Cluster struct {
 	Dial          func(address string) (*grpc.ClientConn, error)
 	// RecordEvent appends to the cluster's audit log, which needs the operator role.
 	RecordEvent func(ctx context.Context, action twinkvv1.AuditAction, detail string) (isRetryable bool, err error)
+	// Revocations may be nil if no backup has any, and the cluster's are not to be stored.
+	Revocations RevocationAccess
 	// PartSize replaces defaultPartSize for the jobs of a restore or a revert, unless it is zero.
 	PartSize int
 }

@@ -49,6 +49,8 @@ type RestoreReport struct {
 	Extra KeySample `json:"extra"`
 	// Split has a key of each tag of which the restore changes only some keys.
 	Split KeySample `json:"split"`
+	// RevokedNames are the certificate names of the backup that the restore has revoked in the target.
+	RevokedNames []string `json:"revoked_names,omitempty"`
 	// HighestStateID is the highest one that a write was acknowledged with.
 	HighestStateID uint64 `json:"highest_state_id,omitzero"`
 	// HasSentCommit is unset if no key can have changed.
@@ -115,6 +117,9 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 	defer r.nodes.holdHistory(ctx, r.replaced)()
 	r.plans = slices.Repeat([]shardPlan{{rewind: command.Rewind{Prefix: r.Prefix, End: r.replaced.Epoch}}}, r.target.GetShardCount())
 	if err := r.checkPreconditions(ctx); err != nil {
+		return nil, err
+	}
+	if r.report.RevokedNames, err = r.nodes.restoreRevocations(ctx, whole); err != nil {
 		return nil, err
 	}
 	if err := r.planVersions(ctx, whole); err != nil {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/node"
@@ -55,9 +53,5 @@ func (a *accessAuditor) submitEvent(access shardAccess) {
 		Action: twinkvv1.AuditAction_AUDIT_ACTION_SHARD_ACCESS, Method: access.method,
 		Detail: controlpb.ShardAccessPrefix + access.method + " outside a recorded command",
 	}
-	a.node.GetAgent().SubmitAdmin(access.actor, request, func(_ proto.Message, err error) {
-		if err != nil {
-			a.logger.Warn("the audit log may lack a call", "actor", access.actor, "method", access.method, "error", err)
-		}
-	})
+	a.node.GetAgent().RecordAuditEvent(access.actor, request)
 }
