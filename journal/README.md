@@ -7,6 +7,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 - [Applied state](design/applied-state.md)
 - [Reapplying a transaction as one change](design/apply.md)
+- [Deciding presence from pinned request IDs](design/request-pins.md)
 - [Proving the verdict: the manual policy and the arbiter](design/arbiter.md)
 - [The archive: a copy, or references into the log](design/archive-by-reference.md)
 - [Assumptions about Pebble, gRPC and Linux](design/assumptions.md)

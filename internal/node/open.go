@@ -6,7 +6,6 @@ import (
 	"log/slog"
 
 	"github.com/puvela/twinkv/internal/controller/losses"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -14,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/node/agent"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/node/partition"
+	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -87,8 +87,11 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 	n.partition, err = partition.Open(partition.Dependencies{
 		Environment: n.environment, Log: n.log, Store: n.store, Alarms: &n.alarms, Logger: n.logger,
 		Stop: n.stopForStorageError, FlushStore: n.maintenance.FlushPromptly, Scheduler: &n.scheduler,
-		IsRemovalReleased: func(generation base.Generation) bool {
-			return losses.AreRemovedWritesReleased(n.agent.GetLeaderSummary(), uint32(generation))
+		IsRemovalReleased: func(release removaldriver.Release) bool {
+			if release.IsPin {
+				return losses.ArePinnedRequestsReleased(n.agent.GetLeaderSummary(), uint32(release.Generation))
+			}
+			return losses.AreRemovedWritesReleased(n.agent.GetLeaderSummary(), uint32(release.Generation))
 		},
 	}, partition.Options{
 		Self: n.options.Self, ApplyQueueCount: n.options.ApplyQueueCount,

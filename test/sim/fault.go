@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -38,6 +39,15 @@ func (p *Process) StopGracefully() {
 func (p *Process) Kill() {
 	p.Cluster.RecordFault("kill", p)
 	p.endRun()
+}
+
+// KillWithHungLog is Kill for a process whose HungQueues have env.QueueLog. No waiting write of the log starts, and the hang ends.
+func (p *Process) KillWithHungLog() {
+	if p.Run != nil {
+		p.Run.Queues[env.QueueLog] = nil
+	}
+	p.Kill()
+	delete(p.HungQueues, env.QueueLog)
 }
 
 // CutPower ends the process, and drops or tears its unsynced writes.

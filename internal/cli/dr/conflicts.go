@@ -163,8 +163,8 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	}
 	if err == nil && failureCount > 0 {
 		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,
-			fmt.Errorf("--%s has failed for %d of %d conflicts%s%s%s",
-				verb, failureCount, len(items), explainChangedCounters(resolved), explainRestoredAdditions(resolved), explainUnknownValues(resolved)))
+			fmt.Errorf("--%s has failed for %d of %d conflicts%s", verb, failureCount, len(items),
+				explainChangedCounters(resolved)+explainRestoredAdditions(resolved)+explainUnknownValues(resolved)+explainUnknownPresence(resolved)))
 	}
 	return errors.Join(explainRecoveryError(err), flags.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow("ID", "OUTCOME")
@@ -191,6 +191,15 @@ func explainRestoredAdditions(resolved []reconcile.ResolvedItem) string {
 	}
 	return fmt.Sprintf("; %s means that a restored backup from before a promotion may include an addition of the transaction, so nothing of it is written: "+
 		"repeat in the application what the keys lack, and --discard it", reconcile.OutcomeRestored)
+}
+
+// explainUnknownPresence is explainChangedCounters for reconcile.OutcomePossiblyApplied.
+func explainUnknownPresence(resolved []reconcile.ResolvedItem) string {
+	if !slices.ContainsFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomePossiblyApplied }) {
+		return ""
+	}
+	return fmt.Sprintf("; %s means that the shards cannot tell whether they have executed the transaction, so nothing of it is written: "+
+		"look its request ID up in the application, repeat there what the keys lack, and --discard it", reconcile.OutcomePossiblyApplied)
 }
 
 func recordConflicts(globals *cmdutil.Globals, command *cobra.Command, list *reconcile.WorkList, detail string) error {

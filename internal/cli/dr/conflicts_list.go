@@ -35,7 +35,7 @@ var actionsByKind = []struct {
 	{reconcile.KindOutOfBounds, "An addition exceeds its bounds. Fund the counter and pass --apply, or --discard."},
 	{reconcile.KindRetried, "The client's retry got another result. Pass --discard, unless the client relies on the first."},
 	{reconcile.KindUncertain, "Look the transaction up in the application. Pass --apply if it was acknowledged and is absent. For parts_missing, first apply all exports in one run. " +
-		"For value_unknown, repeat it in the application, and pass --discard."},
+		"For value_unknown and possibly_applied, repeat in the application what the keys lack, and pass --discard."},
 	{reconcile.KindDependent, "Decide as for the earlier conflict of the key, in the same command or after it."},
 }
 

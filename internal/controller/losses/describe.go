@@ -118,3 +118,13 @@ func AreRemovedWritesReleased(status *twinkvv1.Status, generation uint32) bool {
 	return index >= 0 && (list[index].RemovalApplied || State(list[index].State) == StateAccepted) &&
 		!slices.ContainsFunc(list[index+1:], (*twinkvv1.MissingWrites).GetOpen)
 }
+
+// ArePinnedRequestsReleased reports whether the shards may delete the expired request IDs that they keep for the exports and the
+// conflicts of the promotion which started generation. status may be nil.
+func ArePinnedRequestsReleased(status *twinkvv1.Status, generation uint32) bool {
+	list := status.GetMissingWrites()
+	index := slices.IndexFunc(list, func(missing *twinkvv1.MissingWrites) bool {
+		return missing.Cause == CausePromotion && missing.Generation == generation
+	})
+	return index >= 0 && !slices.ContainsFunc(list[index:], (*twinkvv1.MissingWrites).GetOpen)
+}

@@ -129,8 +129,8 @@ func DecodeCommand(data []byte, command *Command) error {
 	case removalStepFormat:
 		command.RemovalStep = readRemovalStep(&reader)
 		return reader.Finish()
-	case removalReleaseFormat:
-		command.ReleasedGeneration = readPositiveGeneration(&reader)
+	case removalReleaseFormat, pinReleaseFormat:
+		command.ReleasedGeneration, command.ReleasesPin = readPositiveGeneration(&reader), data[0] == pinReleaseFormat
 		return reader.Finish()
 	case undoFormat:
 		command.UndoTo = readUndo(&reader).Target
@@ -138,9 +138,14 @@ func DecodeCommand(data []byte, command *Command) error {
 	case reapplicationFormat, version5ReapplicationFormat, version2ReapplicationFormat, version3ReapplicationFormat, version4ReapplicationFormat:
 		command.Reapplication = readReapplication(&reader, data[0])
 		return reader.Finish()
-	case promotionMarkerFormat, version3MarkerFormat, version4MarkerFormat:
+	case promotionMarkerFormat:
+		if command.PinnedRequestLimit = reader.ReadUvarint(); command.PinnedRequestLimit == 0 {
+			reader.Fail()
+		}
+		fallthrough
+	case version5MarkerFormat, version3MarkerFormat, version4MarkerFormat:
 		command.IsPromotionMarker = true
-		command.TracksConditions, command.StartsProgress = data[0] != version3MarkerFormat, data[0] == promotionMarkerFormat
+		command.TracksConditions, command.StartsProgress = data[0] != version3MarkerFormat, data[0] >= version5MarkerFormat
 		return reader.Finish()
 	default:
 		reader.Fail()

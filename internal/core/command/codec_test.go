@@ -67,7 +67,8 @@ func TestDecodeCommandRefusesExpiresAtWithoutTTL(t *testing.T) {
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(AppendUndo(nil, Undo{Target: 48}))
 	f.Add(AppendUndo(nil, Undo{Target: 48, IsHeld: true}))
-	f.Add(AppendPromotionMarker(nil))
+	f.Add(AppendPromotionMarker(nil, 1000))
+	f.Add(AppendVersion5PromotionMarker(nil))
 	f.Add(AppendJobCommand(nil, &JobCommand{Operation: JobBegin, Kind: JobRewind, Prefix: []byte("a")}))
 	f.Add(AppendJobCommand(nil, new(JobWriter).MakeStage(AppendRewindPart(nil, &RewindPart{
 		Writes: []RewindWrite{{Write{Key: []byte("a"), Expiry: Expiry{TTL: 9}}, 3}}, Requests: []RequestRecord{{RequestID: []byte("id")}},
@@ -96,8 +97,10 @@ func FuzzDecodeCommand(f *testing.F) {
 					require.NoError(t, err)
 					require.Equal(t, part, decoded)
 				}
+			case first.PinnedRequestLimit != 0:
+				encoded = AppendPromotionMarker(nil, first.PinnedRequestLimit)
 			case first.StartsProgress:
-				encoded = AppendPromotionMarker(nil)
+				encoded = AppendVersion5PromotionMarker(nil)
 			case first.TracksConditions:
 				encoded = AppendVersion4PromotionMarker(nil)
 			case first.IsPromotionMarker:

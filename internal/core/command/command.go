@@ -36,6 +36,8 @@ type Command struct {
 	RemovalStep *RemovalStep
 	// ReleasedGeneration, unless zero, deletes the stored writes that the promotion to it has removed. The other fields are empty.
 	ReleasedGeneration base.Generation
+	// ReleasesPin makes ReleasedGeneration delete the pinned request IDs of that promotion instead. It needs version.V6.
+	ReleasesPin bool
 	// Reapplication, unless it is nil, puts exported writes back, and the other fields are empty.
 	Reapplication *Reapplication
 	// Job, unless it is nil, is a part of a change that spans several entries. All other fields but Stamp are empty.
@@ -47,6 +49,9 @@ type Command struct {
 	TracksConditions bool
 	// StartsProgress is set in such a marker from version.V5 on. The shard's record then has the progress of the exports.
 	StartsProgress bool
+	// PinnedRequestLimit is positive in such a marker from version.V6 on. The shard then keeps that many expired request IDs,
+	// and at least those of the time around the promotion, until ReleasesPin.
+	PinnedRequestLimit uint64
 	// ReplayOnly, unless it is nil, wraps the command of a client, and the other fields are empty.
 	ReplayOnly *ReplayOnly
 	// Steps, unless it is empty, has the encoded steps of transactions across shards (package transaction). All other fields but
@@ -156,6 +161,8 @@ const (
 	StatusCounterExpired
 	// StatusValueUnknown means that an export from below version.V6 does not determine what a Reapplication has left in a key, and nothing was written.
 	StatusValueUnknown
+	// StatusPresenceUnknown means that the shard may have executed the request of a Reapplication, and nothing was written now.
+	StatusPresenceUnknown Status = 48
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -38,6 +38,9 @@ type ExportedPart struct {
 	CommitEpoch base.Epoch
 	// PartCount is the number of shards of the transaction at its home, and zero elsewhere.
 	PartCount int
+	// Fingerprint is that of the client's command, which locates the receipt of the part. It is zero without a request ID, in an
+	// export of version.V5, and in a removed part. IsSet ignores it.
+	Fingerprint uint64
 }
 
 // IsHome reports whether the shard of p decides the transaction as a whole.
@@ -46,8 +49,8 @@ func (p *ExportedPart) IsHome() bool { return p.PartCount > 0 }
 // IsWritten reports whether the shard of p had performed its writes.
 func (p *ExportedPart) IsWritten() bool { return p.WriteStep < UndoneStep }
 
-// IsSet reports whether p is not the zero value.
-func (p *ExportedPart) IsSet() bool { return *p != ExportedPart{} }
+// IsSet reports whether p describes a part.
+func (p *ExportedPart) IsSet() bool { return *p != ExportedPart{Fingerprint: p.Fingerprint} }
 
 func (p *ExportedPart) appendTo(buffer []byte) []byte {
 	if buffer = codec.AppendBool(buffer, p.IsSet()); !p.IsSet() {

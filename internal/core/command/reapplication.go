@@ -14,8 +14,9 @@ import (
 // Writes, so ValidateRequest refuses it from a client. The first two exist from version.V5 on, and the others from version.V6 on.
 const (
 	version5ReapplicationFormat = 24
-	promotionMarkerFormat       = 25
+	version5MarkerFormat        = 25
 	reapplicationFormat         = 26
+	promotionMarkerFormat       = 27
 )
 
 // The kinds of an encoded ExportedWrite with IsCondition, without and with IsAbsent.
@@ -27,8 +28,13 @@ const (
 // MaxExportedWriteCount bounds Reapplication.Writes, which hold both the writes and the conditions of a Command.
 const MaxExportedWriteCount = 2 * MaxOperationCount
 
-// AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker.
-func AppendPromotionMarker(buffer []byte) []byte { return append(buffer, promotionMarkerFormat) }
+// AppendPromotionMarker appends the encoding of a Command with IsPromotionMarker. pinnedRequestLimit must be positive.
+func AppendPromotionMarker(buffer []byte, pinnedRequestLimit uint64) []byte {
+	return codec.AppendUvarint(append(buffer, promotionMarkerFormat), pinnedRequestLimit)
+}
+
+// IsPinningMarker reports whether data is a result of AppendPromotionMarker.
+func IsPinningMarker(data []byte) bool { return len(data) > 0 && data[0] == promotionMarkerFormat }
 
 // ExportedWrite is a write that a promotion has dropped or removed.
 type ExportedWrite struct {
@@ -105,6 +111,7 @@ const (
 	ReapplyCheckPart
 	// ReapplyListParts adds a multi-tag transaction to the work list of its home, with the Writes of all shards, unless it is
 	// present. WithheldStatus and FirstWriteIndex are its conflict. With IsTentative a later run may still execute it.
+	// StatusPartRecovered says that Writes are present instead, and closes a conflict that has no other write.
 	ReapplyListParts
 	// ReapplyBlockPart makes the transactions that depend on a part conflicts.
 	ReapplyBlockPart
@@ -276,6 +283,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
 	}
 	buffer = r.Part.appendTo(codec.AppendUvarint(codec.AppendUvarint(buffer, r.OriginalSequence), r.Rank))
+	if r.Part.IsSet() && !r.IsVersion5 {
+		buffer = codec.AppendUvarint(buffer, r.Part.Fingerprint)
+	}
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
 	}
@@ -315,6 +325,9 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		reader.Fail()
 	}
 	r.OriginalSequence, r.Rank, r.Part = reader.ReadUvarint(), int(reader.ReadBounded(math.MaxInt32)), readExportedPart(reader)
+	if r.Part.IsSet() && !r.IsVersion5 {
+		r.Part.Fingerprint = reader.ReadUvarint()
+	}
 	for _, version := range r.listVersions() {
 		*version = base.Version(reader.ReadUvarint())
 	}

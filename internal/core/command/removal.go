@@ -11,6 +11,8 @@ import (
 const (
 	removalStepFormat    = 36
 	removalReleaseFormat = 37
+	// pinReleaseFormat exists from version.V6 on.
+	pinReleaseFormat = 38
 )
 
 // RemovalPhase is the progress of the removal of a consistent promotion in one shard (package removal).
@@ -102,15 +104,20 @@ func readRemovalStep(reader *codec.Reader) *RemovalStep {
 // IsRemovalStep reports whether data is a result of AppendRemovalStep.
 func IsRemovalStep(data []byte) bool { return len(data) > 0 && data[0] == removalStepFormat }
 
-// IsRemovalCommand reports whether data is a result of AppendRemovalStep or of AppendRemovalRelease. Those change nothing
-// that a later promotion could remove.
+// IsRemovalCommand reports whether data is a result of AppendRemovalStep, AppendRemovalRelease or AppendPinRelease. Those change
+// nothing that a later promotion could remove.
 func IsRemovalCommand(data []byte) bool {
-	return IsRemovalStep(data) || len(data) > 0 && data[0] == removalReleaseFormat
+	return IsRemovalStep(data) || len(data) > 0 && (data[0] == removalReleaseFormat || data[0] == pinReleaseFormat)
 }
 
 // AppendRemovalRelease appends the encoding of a Command that has only ReleasedGeneration, which must not be zero.
 func AppendRemovalRelease(buffer []byte, generation base.Generation) []byte {
 	return codec.AppendUvarint(append(buffer, removalReleaseFormat), generation)
+}
+
+// AppendPinRelease is AppendRemovalRelease with ReleasesPin.
+func AppendPinRelease(buffer []byte, generation base.Generation) []byte {
+	return codec.AppendUvarint(append(buffer, pinReleaseFormat), generation)
 }
 
 func readPositiveGeneration(reader *codec.Reader) base.Generation {

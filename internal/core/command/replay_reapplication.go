@@ -20,12 +20,16 @@ func isLegacyReapplicationFormat(format uint8) bool {
 	return format == version2ReapplicationFormat || format == version3ReapplicationFormat || format == version4ReapplicationFormat
 }
 
-// AppendVersion3PromotionMarker is AppendPromotionMarker without Command.TracksConditions and Command.StartsProgress.
+// AppendVersion3PromotionMarker is AppendVersion5PromotionMarker without Command.TracksConditions and Command.StartsProgress.
 func AppendVersion3PromotionMarker(buffer []byte) []byte { return append(buffer, version3MarkerFormat) }
 
-// AppendVersion4PromotionMarker is AppendPromotionMarker without Command.StartsProgress. A shard that resumes from a
+// AppendVersion4PromotionMarker is AppendVersion5PromotionMarker without Command.StartsProgress. A shard that resumes from a
 // returning node needs it before the finalization of version.V5.
 func AppendVersion4PromotionMarker(buffer []byte) []byte { return append(buffer, version4MarkerFormat) }
+
+// AppendVersion5PromotionMarker is AppendPromotionMarker without Command.PinnedRequestLimit. Such a shard needs it before the
+// finalization of version.V6.
+func AppendVersion5PromotionMarker(buffer []byte) []byte { return append(buffer, version5MarkerFormat) }
 
 // HoldAction concerns the refusal of clients with StatusWritesHeld.
 type HoldAction uint8

@@ -23,6 +23,7 @@ func (i *Intent) ExportUnwritten(shard base.ShardID, version base.Version) (*com
 	exported.IsCommand, exported.Epoch = true, i.Epoch
 	exported.Part = command.ExportedPart{
 		Attempt: command.Attempt(i.Attempt), VoteVersion: i.Version, VoteStep: i.Position.StepIndex, WriteStep: command.UnwrittenStep,
+		Fingerprint: i.Fingerprint,
 	}
 	if shard == i.Attempt.Home {
 		exported.Part.PartCount = len(i.Participants) + 1

@@ -28,7 +28,7 @@
 //   - key_changed: the key was written or deleted since the promotion.
 //   - key_in_condition: a client's transaction has relied on the key since.
 //   - key_restored: a restore or a revert has decided the key since.
-//   - key_diverged: the key has a version that the export warned of.
+//   - key_diverged: the key has a version that the export warned of. An addition is added to that value instead.
 //   - restore_dropped: the transaction is a dropped restore, follows one that raised the versions of the shard, or belongs to a
 //     revert that some shard cannot take back.
 //   - request_repeated: a retry was rejected, or is one of several requests in the transaction.
@@ -37,6 +37,7 @@
 //   - unproven: the disks do not show that the transaction committed, or that it is complete.
 //   - writes_not_held: the export had no history, so it can be applied only while writes are held.
 //   - parts_missing: the files of the run lack a part of a transaction across shards.
+//   - possibly_applied: a retained entry or a retry may have executed the transaction, and the shard lacks the evidence.
 //   - progress_lost: after a salvage or an import, an earlier run may have applied the transaction.
 //   - value_unknown: a history or an export from before cluster version 6 does not tell whether the transaction deleted a key after its
 //     put, or whether a resolved addition kept the ttl of its counter.
@@ -51,12 +52,13 @@
 // clients retry, for about a second per 200 MB or 200,000 keys.
 //
 // A shard finds key_in_condition only until a salvage or 100,000 such keys. A transaction's own conditions are checked
-// regardless. A transaction whose retry has succeeded is skipped. After its request ID has expired, that needs an addition,
-// and a retry within 20 minutes of the shard's first write after the promotion. The writes of each of two promotions'
-// exports count as a client's for the other one.
+// regardless. The writes of each of two promotions' exports count as a client's for the other one.
 //
 // # Exports of earlier cluster versions
 //
+//   - After a promotion of version 5, the shards keep no expired request IDs, except those of additions and of transactions
+//     across shards in the first 20 minutes. A part whose home is not in an export of version 5 lacks the fingerprint that
+//     locates its receipt: export again if it is possibly_applied.
 //   - After a promotion of version 4 or earlier, no addition is added to a changed counter.
 //   - A run of those versions that was interrupted within a large transaction or a revert is completed. Until then the
 //     shard shows the first parts and refuses writes, and "dr resume-writes" needs --confirm-data-loss. If the rest has a

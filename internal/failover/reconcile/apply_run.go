@@ -223,10 +223,12 @@ type multiTagConflict struct {
 func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank int) (repeated []*multiTagTransaction, _ error) {
 	var absent []*multiTagTransaction
 	var conflicts []multiTagConflict
-	var listings, expirations []*reapplier.Queue
+	var listings, expirations, confirmations []*reapplier.Queue
 	for _, m := range transactions {
-		if m.getCheck(0).Status == command.StatusApplied || m.countPresentParts() == len(m.parts) {
-			r.window.summary.SkippedCount++
+		if m.getCheck(0).Status == command.StatusApplied || m.hasNoAbsentWrite() {
+			if r.window.summary.SkippedCount++; m.countPresentParts() > 0 && !r.window.isDryRun {
+				confirmations = append(confirmations, m.makeConfirmation())
+			}
 			continue
 		}
 		conflict, err := r.findConflict(m)
@@ -248,7 +250,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 			absent, conflicts, listings = append(absent, m), append(conflicts, conflict), append(listings, newCommandQueue(m.getID().Shard, &listing))
 		}
 	}
-	if err := r.window.reapplier.RunQueues(slices.Concat(listings, expirations)); err != nil {
+	if err := r.window.reapplier.RunQueues(slices.Concat(listings, expirations, confirmations)); err != nil {
 		return nil, err
 	}
 	var blocks []*reapplier.Queue
@@ -293,6 +295,9 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 // findConflict returns the zero value in a dry run that would apply m. A postponed transaction has no status.
 func (r *applyRun) findConflict(m *multiTagTransaction) (multiTagConflict, error) {
 	reason := r.findWithheldReason(m)
+	if m.hasUnknownPart() && reason.GetKind() != KindPostponed {
+		return multiTagConflict{status: command.StatusPresenceUnknown, withheldReason: ReasonPossiblyApplied}, nil
+	}
 	if home := m.getCheck(0); home.Replayed {
 		return multiTagConflict{status: home.Status, writeIndex: home.FailedCondition}, nil
 	}

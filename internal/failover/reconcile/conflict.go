@@ -57,6 +57,9 @@ const (
 	// ReasonProgressLost means that a salvage may have dropped the shard's record of an earlier run, which may have applied
 	// the transaction. It also stands for one of which a cluster version below 5 has left the first parts.
 	ReasonProgressLost Reason = "progress_lost"
+	// ReasonPossiblyApplied means that a retained entry or a client's retry may have executed the transaction, and that its shard
+	// lacks the request IDs to tell, or has had a restore, a revert or a salvage since that execution.
+	ReasonPossiblyApplied Reason = "possibly_applied"
 	// ReasonPartsMissing means that the exports of the run have only some parts of a multi-tag transaction. The promotion has
 	// retained the others, or they are in another export.
 	ReasonPartsMissing Reason = "parts_missing"
@@ -116,6 +119,7 @@ var reasonsByStatus = map[command.Status]Reason{
 	command.StatusRejectionsUnknown: ReasonPossiblyRejected,
 	command.StatusShardChanged:      ReasonWritesNotHeld,
 	command.StatusProgressLost:      ReasonProgressLost,
+	command.StatusPresenceUnknown:   ReasonPossiblyApplied,
 	command.StatusDependent:         ReasonEarlierConflict,
 	command.StatusUnproven:          ReasonUnproven,
 	command.StatusPartsMissing:      ReasonPartsMissing,
@@ -222,8 +226,8 @@ func (e *earlierConflicts) describeConflict(t *Transaction, result command.Resul
 	isEndRefused := result.Status == command.StatusRefused || result.Status == command.StatusRejectionsUnknown && conflict.WriteCount == 0 ||
 		e.hasRewindWrite && !result.Replayed
 	switch {
-	case result.Status == command.StatusProgressLost: // Any other reason would state that the transaction is absent.
-		conflict.Reason, conflict.Key = ReasonProgressLost, nil
+	case result.Status == command.StatusProgressLost, result.Status == command.StatusPresenceUnknown:
+		conflict.Reason, conflict.Key = reasonsByStatus[result.Status], nil // Any other reason would state that the transaction is absent.
 	case isWithheld:
 		conflict.Reason, conflict.Key = t.withheldReason, nil
 	case (rewinds.HasRewindRequest() || t.isRefusedMember) && (isEndRefused || conflict.Reason != "" && (t.IsRefused || rewinds.HasRewindWrite())):

@@ -74,6 +74,9 @@ func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyA
 	part := m.parts[index].Reapplication
 	part.Action, part.Version, part.After, part.Previous, part.WithheldStatus = action, part.Writes[0].Version, 0, 0, 0
 	part.SetID(m.parts[0].GetID())
+	if requests := m.parts[0].Requests; len(requests) > 0 { // An export of version.V5 has the fingerprint only at the home.
+		part.Part.Fingerprint = requests[0].Fingerprint
+	}
 	return part
 }
 
@@ -174,6 +177,16 @@ func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writ
 	return listing
 }
 
+// makeConfirmation returns the command that closes a conflict which an earlier run has listed for the present parts of m.
+func (m *multiTagTransaction) makeConfirmation() *reapplier.Queue {
+	listing := m.makeListing(command.StatusPartRecovered, 0, 0)
+	listing.Writes, listing.Requests = nil, nil
+	for _, part := range m.parts {
+		listing.Writes = append(listing.Writes, omitValues(part.Writes)...)
+	}
+	return newCommandQueue(m.getID().Shard, &listing)
+}
+
 // getCheck returns the result of the command.ReapplyCheckPart at index, or the zero value.
 func (m *multiTagTransaction) getCheck(index int) command.Result {
 	if len(m.checks[index].Results) == 0 {
@@ -194,6 +207,26 @@ func (m *multiTagTransaction) countPresentParts() (count int) {
 		}
 	}
 	return count
+}
+
+// hasNoAbsentWrite reports whether the exports have nothing to put back. A part without writes leaves no receipt.
+func (m *multiTagTransaction) hasNoAbsentWrite() bool {
+	for index, part := range m.parts {
+		if !m.isPresent(index) && part.CountWrites() > 0 {
+			return false
+		}
+	}
+	return m.countPresentParts() > 0 || !m.parts[0].Part.IsHome()
+}
+
+// hasUnknownPart reports whether a shard cannot tell if it has executed its part.
+func (m *multiTagTransaction) hasUnknownPart() bool {
+	for index := range m.parts {
+		if check := m.getCheck(index); check.Status == command.StatusPresenceUnknown && !check.Replayed {
+			return true
+		}
+	}
+	return false
 }
 
 func newCommandQueue(shard base.ShardID, next *command.Reapplication) *reapplier.Queue {

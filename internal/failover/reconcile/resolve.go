@@ -35,6 +35,9 @@ const (
 	OutcomePartsMissing Outcome = "parts_missing"
 	// OutcomeRestored means that the transaction has an addition, which a restored backup from before a promotion may include.
 	OutcomeRestored Outcome = "restored"
+	// OutcomePossiblyApplied means that the transaction has an addition or several tags, and that its shards cannot tell whether
+	// they have executed it.
+	OutcomePossiblyApplied Outcome = "possibly_applied"
 	// OutcomeEarlierOpen means that the transaction builds on an earlier one that has stayed open in the same call.
 	OutcomeEarlierOpen Outcome = "earlier_open"
 )
@@ -136,7 +139,7 @@ func (r *resolver) getGroup(shard base.ShardID) *shardGroup {
 
 // queueMultiTag executes t, which has the writes of all shards, through its home.
 func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHandler) error {
-	if item.Status == command.StatusPartsMissing {
+	if item.Status == command.StatusPartsMissing || item.Status == command.StatusPresenceUnknown { // It may lack the present parts.
 		return handle(command.Result{Status: item.Status})
 	}
 	shards, writesByShard := []base.ShardID{item.Shard}, map[base.ShardID][]command.ExportedWrite{}
@@ -157,9 +160,13 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 		parts[index] = encodePart(shard, header)
 	}
 	return r.window.queueExecution(reapplier.NewTransactionQueue(parts), func(result command.Result) error {
-		if result.Status == command.StatusRequestIDReused || result.Status == command.StatusApplied && result.Replayed {
+		isRelisted := result.Status == command.StatusRequestIDReused || result.Status == command.StatusPresenceUnknown
+		if isRelisted || result.Status == command.StatusApplied && result.Replayed {
 			update := t.Reapplication
 			update.Action, update.WithheldStatus, update.Part.PartCount = command.ReapplyListParts, command.StatusRequestIDReused, len(shards)
+			if isRelisted {
+				update.WithheldStatus = result.Status
+			}
 			update.IsTentative, update.Epoch, update.Rank = item.IsWithheld, item.Epoch, item.Rank
 			r.updates = append(r.updates, newCommandQueue(item.Shard, &update))
 		}
@@ -179,7 +186,9 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	return r.unresolved.blocksTransaction(t)
 }
 
-var failedOutcomes = []Outcome{OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeValueUnknown, OutcomeRetried, OutcomePartsMissing, OutcomeRestored}
+var failedOutcomes = []Outcome{
+	OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeValueUnknown, OutcomeRetried, OutcomePartsMissing, OutcomeRestored, OutcomePossiblyApplied,
+}
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
 
@@ -206,6 +215,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeRetried, nil
 	case command.StatusPartsMissing:
 		return OutcomePartsMissing, nil
+	case command.StatusPresenceUnknown:
+		return OutcomePossiblyApplied, nil
 	case command.StatusSuperseded:
 		return OutcomeRestored, nil
 	case command.StatusConflictUnknown:

@@ -101,7 +101,7 @@ func (t *Transaction) EstimateResidentSize() int {
 
 // isCommutative reports whether a shard can add the delta of write to another value than the old site did.
 func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
-	return write.IsCommutative && t.IsCommand && (t.LastDiverged == 0 || t.IsMultiTag())
+	return write.IsCommutative && t.IsCommand
 }
 
 // getVoteVersion returns the position of the prepare of a part. An export can shift the positions of a shard; see computePosition.

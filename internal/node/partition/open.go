@@ -57,7 +57,7 @@ type Dependencies struct {
 	// Scheduler paces the background work, and receives the latency of each write.
 	Scheduler *maintenance.Scheduler
 	// IsRemovalReleased is removaldriver.Host.IsReleased.
-	IsRemovalReleased func(base.Generation) bool
+	IsRemovalReleased func(removaldriver.Release) bool
 }
 
 // Open recovers the logged replicas, and deletes the applied state of all other shards. It blocks on I/O.

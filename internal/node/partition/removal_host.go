@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node/removaldriver"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -13,14 +14,14 @@ import (
 // removalHost implements removaldriver.Host.
 type removalHost struct {
 	partition  *Partition
-	isReleased func(base.Generation) bool
+	isReleased func(removaldriver.Release) bool
 }
 
 func (h removalHost) SubmitTask(queue env.Queue, work func() error, finish func()) {
 	h.partition.submitStorageTask(queue, work, finish)
 }
 
-func (h removalHost) IsReleased(generation base.Generation) bool { return h.isReleased(generation) }
+func (h removalHost) IsReleased(release removaldriver.Release) bool { return h.isReleased(release) }
 
 // removalLeadership implements removaldriver.Leadership.
 type removalLeadership struct {
@@ -47,6 +48,7 @@ func (r *replica) resumeRemoval() {
 	state, _ := p.store.GetShardState(r.shard)
 	unapplied := r.listUnappliedEntries(&state)
 	r.leadership.removal = p.removals.WatchShard(r.shard, leadership, r.group.GetLastID().Index, slices.ContainsFunc(unapplied, kv.NeedsHistory))
+	p.removals.WatchPins(r.shard, leadership, unapplied)
 	p.heldUndos.watchLeadership(leadership, unapplied)
 }
 

@@ -7,6 +7,6 @@
 //   - A task plans about one step's worth of work, and a node keeps at most maxPlannerCount planners between tasks.
 //     A removal of one step never waits for the end of a longer one.
 //   - A leader that cannot plan a step reports its replica as damaged, so that another one takes over.
-//   - Stored writes are released only once Host.IsReleased says so.
+//   - Stored writes, and the request IDs that a promotion has pinned, are released only once Host.IsReleased says so.
 //   - A shard without a running removal costs nothing until then.
 package removaldriver

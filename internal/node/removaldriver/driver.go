@@ -25,8 +25,8 @@ var laneQueues = [...]env.Queue{env.QueueHistory, env.QueueScan, env.QueueBulk}
 type Host interface {
 	// SubmitTask runs work on queue, and then finish on the Driver's goroutine. An error stops the node instead.
 	SubmitTask(queue env.Queue, work func() error, finish func())
-	// IsReleased reports whether nobody needs the writes that the promotion to generation has removed.
-	IsReleased(generation base.Generation) bool
+	// IsReleased reports whether nobody needs the data of release.
+	IsReleased(release Release) bool
 }
 
 // Leadership is a replica during one term in which it leads.

@@ -41,7 +41,7 @@ func (n *testNode) SubmitTask(_ env.Queue, work func() error, finish func()) {
 	})
 }
 
-func (n *testNode) IsReleased(base.Generation) bool { return n.isReleased }
+func (n *testNode) IsReleased(Release) bool { return n.isReleased }
 
 // testLeader implements Leadership.
 type testLeader struct {

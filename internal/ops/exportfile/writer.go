@@ -117,16 +117,17 @@ type part struct {
 	VoteStep    int32        `json:"vote_step,omitzero"`
 	WriteStep   int32        `json:"write_step,omitzero"`
 	CommitEpoch base.Epoch   `json:"commit_epoch,omitzero,string"`
+	Fingerprint uint64       `json:"fingerprint,omitzero,string"`
 }
 
 func makePart(p command.ExportedPart) part {
-	return part{p.Home, p.Term, p.Sequence, int32(p.PartCount), p.VoteVersion, int32(p.VoteStep), int32(p.WriteStep), p.CommitEpoch}
+	return part{p.Home, p.Term, p.Sequence, int32(p.PartCount), p.VoteVersion, int32(p.VoteStep), int32(p.WriteStep), p.CommitEpoch, p.Fingerprint}
 }
 
 func (p *part) convertToExportedPart() command.ExportedPart {
 	return command.ExportedPart{
 		Attempt: command.Attempt{Term: p.Term, Sequence: p.Sequence, Home: p.Home}, VoteVersion: p.VoteVersion, VoteStep: int(p.VoteStep),
-		WriteStep: int(p.WriteStep), CommitEpoch: p.CommitEpoch, PartCount: int(p.ShardCount),
+		WriteStep: int(p.WriteStep), CommitEpoch: p.CommitEpoch, PartCount: int(p.ShardCount), Fingerprint: p.Fingerprint,
 	}
 }
 

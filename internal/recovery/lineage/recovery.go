@@ -132,5 +132,14 @@ func ListPromotionCommands(lastTerm base.Term, cluster *topology.Topology) [][]b
 	if cluster.ClusterVersion < version.V5 {
 		return [][]byte{command.AppendVersion4PromotionMarker(nil)}
 	}
-	return [][]byte{command.AppendPromotionMarker(nil)}
+	if cluster.ClusterVersion < version.V6 {
+		return [][]byte{command.AppendVersion5PromotionMarker(nil)}
+	}
+	return [][]byte{command.AppendPromotionMarker(nil, uint64(min(maxPinnedRequestsPerCluster/max(len(cluster.Layouts), 1), maxPinnedRequestsPerShard)))}
 }
+
+// These bound the expired request IDs that one promotion keeps in one copy of the data. A salvage holds those of a shard in memory.
+const (
+	maxPinnedRequestsPerCluster = 1 << 28
+	maxPinnedRequestsPerShard   = 1 << 22
+)

@@ -248,7 +248,7 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 		return command.Result{}, err
 	}
 	conditions := b.command.ListUnwrittenConditions()
-	if err := b.recordCommandTombstones(handle, conditions); err != nil {
+	if err := b.recordCommandTombstones(handle, countPromotions(handle.clock.lastTerm), conditions); err != nil {
 		return command.Result{}, err
 	}
 	result.Version = version

@@ -15,6 +15,8 @@ import (
 const (
 	// periodCount is the number of periods whose request IDs are remembered, including the current one.
 	periodCount = 3
+	// firstPeriod is that of a new shard.
+	firstPeriod = periodCount
 	// rebuildStepCount is the number of records that one lookup adds to an incomplete filter.
 	rebuildStepCount = 512
 	// retentionFactor is the number of windows for which a request ID is remembered. A repetition may be sent until the
@@ -68,7 +70,7 @@ func computePeriodLength(windowSeconds uint32) uint32 {
 
 // makeClock staggers the periods of different shards, so that their expiries are spread over time.
 func makeClock(shard base.ShardID, windowSeconds uint32) deduplicationClock {
-	return deduplicationClock{period: periodCount, age: uint32(shard) % computePeriodLength(windowSeconds)}
+	return deduplicationClock{period: firstPeriod, age: uint32(shard) % computePeriodLength(windowSeconds)}
 }
 
 // hasExpiredPeriod reports whether the shard may ever have forgotten a request ID.
@@ -132,11 +134,12 @@ func (b *Batch) advanceClock(handle *shardHandle, entry *raft.Entry) {
 		return
 	}
 	const oldest = periodCount - 1
-	if clock.recordCounts[oldest] > 0 {
+	isPinned := handle.pinExpiringPeriod()
+	if clock.recordCounts[oldest] > 0 && !isPinned {
 		schema.DeletePrefix(b.writes, schema.AppendPeriodPrefix(nil, handle.Shard, handle.keyspace, clock.period-oldest))
 	}
 	b.expireAbortRecords(handle, clock.period-oldest)
-	b.expireReceipts(handle, clock.period-oldest)
+	b.expireReceipts(handle, clock.period-oldest, isPinned)
 	handle.filters[oldest].release(&b.store.filterBudget)
 	copy(handle.filters[1:], handle.filters[:])
 	copy(clock.recordCounts[1:], clock.recordCounts[:])

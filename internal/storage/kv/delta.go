@@ -103,7 +103,7 @@ func (s deltaBasis) ListCandidates(prefix, next []byte) (candidates []schema.Chu
 		if len(next) > 0 && schema.CompareChunkRecords(record, schema.ChunkRecord{Kind: schema.Kind(next[0]), Key: next[1:]}) >= 0 {
 			return false
 		}
-		isLive := isValidRecord(&record, header.clock.period) && !header.isExpired(&record)
+		isLive := header.isValidRecord(&record) && !header.isExpired(&record)
 		if isLive && !header.isRecent(&record) {
 			candidates = append(candidates, schema.ChunkRecord{Kind: kind, Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			size += len(key) + len(value)

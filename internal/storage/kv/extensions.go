@@ -20,6 +20,8 @@ type extensions struct {
 	removals     removal.State
 	// transactionSummary describes the records of schema.NamespaceTransaction.
 	transactionSummary transaction.Summary
+	// pins is empty until a promotion of version.V6.
+	pins requestPins
 }
 
 // Each field that is set is encoded after its tag, so the zero value has no bytes. The encoding precedes that of
@@ -29,6 +31,7 @@ const (
 	salvageIndexTag
 	reapplyStateTag
 	transactionSummaryTag
+	requestPinsTag
 )
 
 func (e *extensions) appendExtensions(buffer []byte) []byte {
@@ -43,6 +46,9 @@ func (e *extensions) appendExtensions(buffer []byte) []byte {
 	}
 	if e.transactionSummary.IsUsed {
 		buffer = e.transactionSummary.AppendTo(codec.AppendUvarint(buffer, transactionSummaryTag))
+	}
+	if len(e.pins) > 0 {
+		buffer = e.pins.appendTo(codec.AppendUvarint(buffer, requestPinsTag))
 	}
 	return e.removals.AppendTo(buffer)
 }
@@ -59,6 +65,9 @@ func readExtensions(reader *codec.Reader) (e extensions) {
 	}
 	if skipTag(reader, transactionSummaryTag) {
 		e.transactionSummary = transaction.ReadSummary(reader)
+	}
+	if skipTag(reader, requestPinsTag) {
+		e.pins = readRequestPins(reader)
 	}
 	e.removals = removal.ReadState(reader)
 	return e

@@ -135,8 +135,8 @@ func (s *transactionShard) openFeedPart(commit *transaction.Commit) {
 		Index: commit.Position.Index, RequestID: intent.RequestID, Attempt: intent.Attempt, CommitEpoch: commit.CommitEpoch, PartCount: commit.Votes.CountParts(),
 	}
 	if len(intent.Reapplication) > 0 {
-		original, _, _ := describeReappliedRequest(intent.Reapplication, command.Result{}) // The prepare has decoded it.
-		header.Kind, header.RequestID = feed.KindReapplied, original.RequestID
+		requestID, _, _ := describeReappliedRequest(intent.Reapplication, command.Result{}) // The prepare has decoded it.
+		header.Kind, header.RequestID = feed.KindReapplied, requestID
 	}
 	f.OpenRecord(header, s.batch.epoch)
 	if f.sharedKeys = nil; intent.HasExclusiveAddition {

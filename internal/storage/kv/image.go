@@ -225,7 +225,7 @@ func decodeChunk(data []byte) (chunk, error) {
 	result.encodedHeader = data[:end-reader.GetRemaining()]
 	result.cursor, result.records = reader.ReadBytes(), schema.ReadChunkRecords(&reader)
 	for _, record := range result.records {
-		if !isValidRecord(&record, result.header.clock.period) {
+		if !result.header.isValidRecord(&record) {
 			reader.Fail()
 		}
 	}
@@ -233,7 +233,7 @@ func decodeChunk(data []byte) (chunk, error) {
 	return result, reader.Finish()
 }
 
-func isValidRecord(r *schema.ChunkRecord, period uint32) bool {
+func (h *imageHeader) isValidRecord(r *schema.ChunkRecord) bool {
 	switch r.Kind {
 	case schema.KindChanges:
 		return schema.KeyspacePrefixSize+len(r.Key) == schema.ChangesKeySize && visitChanges(r.Value, func(change) {}) == nil
@@ -242,8 +242,11 @@ func isValidRecord(r *schema.ChunkRecord, period uint32) bool {
 		return err == nil
 	case schema.KindRequest:
 		_, err := decodeRequestRecord(r.Value)
-		return err == nil && len(r.Key) > schema.PeriodSize &&
-			(period-binary.BigEndian.Uint32(r.Key) < periodCount || isReapplicationRecord(r.Key))
+		if err != nil || len(r.Key) <= schema.PeriodSize {
+			return false
+		}
+		period := binary.BigEndian.Uint32(r.Key)
+		return h.clock.period-period < periodCount || isReapplicationRecord(r.Key) || h.extensions.pins.containsPeriod(period)
 	case schema.KindUndo:
 		_, _, keyErr := schema.DecodeUndoKey(r.Key)
 		_, valueErr := schema.DecodeValue(nil, r.Value)

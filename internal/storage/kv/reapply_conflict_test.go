@@ -127,14 +127,19 @@ func TestTombstonesWithMarkerLastForTwoPromotions(t *testing.T) {
 	})
 }
 
-func TestDivergedKeyConflictsOnlyWithOtherConditionalRequest(t *testing.T) {
+// The current rules skip the retry of a diverged entry instead, and so let no other write replace its value.
+func TestDivergedKeyConflicts(t *testing.T) {
 	runWithEachFormat(t, func(t *testing.T, shard *promotedShard) {
 		require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "retained", conditionalRules))
-		rules := command.ReapplicationRules{FirstDiverged: 4, LastDiverged: 6}
+		expectedRetry, expectedPut := command.StatusApplicable, command.StatusApplicable
+		if shard.legacy == nil {
+			expectedRetry, expectedPut = command.StatusApplied, command.StatusDiverged
+		}
+		rules := command.ReapplicationRules{FirstDiverged: 4, LastDiverged: 6, IsCommand: true}
 		require.Equal(t, command.StatusDiverged, shard.previewRequest(9, "other", rules))
-		require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "retained", rules))
+		require.Equal(t, expectedRetry, shard.previewRequest(9, "retained", rules))
 		rules.IsUnconditional = true
-		require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "other", rules))
+		require.Equal(t, expectedPut, shard.previewRequest(9, "other", rules))
 	})
 }
 

@@ -24,7 +24,7 @@ func newShardAfterPromotions(t *testing.T, promotionCount int) *promotedShard {
 
 func (s *promotedShard) applyPromotion() {
 	s.promotionCount++
-	s.applyCommand(command.AppendPromotionMarker(nil))
+	s.applyCommand(command.AppendPromotionMarker(nil, 1000))
 }
 
 // stageTransaction stages a transaction of generation 1 with one part for each key, and returns its commit.

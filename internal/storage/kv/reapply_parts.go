@@ -17,7 +17,7 @@ func decodeReappliedPart(intent *transaction.Intent) (*command.Reapplication, er
 	part, err := command.DecodeReapplication(intent.Reapplication)
 	if err == nil {
 		marks := part.Writes
-		part.Writes = intent.ListExportedWrites(part.Version)
+		part.Writes, part.Part.Fingerprint = intent.ListExportedWrites(part.Version), intent.Fingerprint
 		command.SetTTLMarks(part.Writes, marks)
 	}
 	return part, err
@@ -120,18 +120,21 @@ func (s *transactionShard) trackRenumbering(intent *transaction.Intent, generati
 	}
 }
 
-// describeReappliedRequest returns the record that the home stores for an intent with reapplication, or false if it has no request ID.
-func describeReappliedRequest(reapplication []byte, result command.Result) (_ command.RequestRecord, hasRequest bool, _ error) {
+// describeReappliedRequest returns the record that the home stores for an intent with reapplication. requestID is nil if it has none.
+func describeReappliedRequest(reapplication []byte, result command.Result) (requestID []byte, _ requestRecord, _ error) {
 	header, err := command.DecodeReapplication(reapplication)
 	if err != nil || len(header.Requests) == 0 {
-		return command.RequestRecord{}, false, err
+		return nil, requestRecord{}, err
 	}
 	request := header.Requests[0]
+	record := requestRecord{fingerprint: request.Fingerprint, result: result}
 	if !header.IsResolution() { // The old version shows that this is no retry.
-		result.Version = request.Result.Version
+		record.result.Version = request.Result.Version
 	}
-	request.Result = result
-	return request, true, nil
+	if !header.IsResolution() && !header.IsVersion5 {
+		record.annotation = reappliedAnnotation
+	}
+	return request.RequestID, record, nil
 }
 
 // hasClientPrepare reports whether steps may have a command of a client or a resolution. The other steps belong to an
@@ -177,7 +180,7 @@ func (s *reapplyShard) IsLocked(part *command.Reapplication) (bool, error) {
 	if table == nil || !isReapplicationLocked(table, part) {
 		return false, err
 	}
-	if !part.IsCommand || part.LastDiverged != 0 || isReapplicationLocked(table, &command.Reapplication{Requests: part.Requests}) {
+	if !part.IsCommand || part.IsVersion5 && part.LastDiverged != 0 || isReapplicationLocked(table, &command.Reapplication{Requests: part.Requests}) {
 		return true, nil
 	}
 	for _, lock := range transaction.ListLocks(new(command.MakeCommand(part.Writes))) {

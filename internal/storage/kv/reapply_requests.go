@@ -10,7 +10,7 @@ import (
 )
 
 // reappliedAnnotation has no rule. It distinguishes a reapplied record in a later slot from one that a restore below
-// version.V4 has imported.
+// version.V4 has imported, and that of a reapplied multi-tag transaction from that of a retained entry.
 const reappliedAnnotation = "\x00"
 
 func hasReappliedAnnotation(value []byte) bool {

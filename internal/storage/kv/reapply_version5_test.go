@@ -75,7 +75,7 @@ func drawVersion5Log(seed uint64) (entries []raft.Entry) {
 		promotionCount := (index + entriesPerPromotion - firstPromotionIndex) / entriesPerPromotion
 		data := command.AppendCommand(nil, &commands[random.IntN(len(commands))])
 		if index%entriesPerPromotion == firstPromotionIndex {
-			data = command.AppendPromotionMarker(nil)
+			data = command.AppendVersion5PromotionMarker(nil)
 		} else if promotionCount > 0 && (seed%2 == 0 || random.IntN(3) > 0) {
 			exported = append(exported, drawVersion5Reapplication(random, commands, exported, promotionCount, base.Version(index)))
 			data = command.AppendReapplication(nil, exported[len(exported)-1])

@@ -45,6 +45,8 @@ func (b *Batch) applyRemovalCommand(handle *shardHandle, version base.Version) (
 	switch {
 	case c.RemovalStep != nil:
 		err = b.applyRemovalStep(handle, c.RemovalStep)
+	case c.ReleasesPin:
+		b.releasePin(handle, c.ReleasedGeneration-1)
 	case c.ReleasedGeneration != 0:
 		b.releaseRemovedWrites(handle, c.ReleasedGeneration)
 	case !handle.removals.IsRunning() || c.IsPromotionMarker || c.UndoTo != 0 || c.Job != nil && c.Job.Operation == command.JobStep:

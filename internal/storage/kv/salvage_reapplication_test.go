@@ -23,7 +23,7 @@ func salvageAfterReapplications(t *testing.T, lostPrefix []byte, exported ...*co
 }
 
 func salvageAfterPromotions(t *testing.T, promotionCount uint32, lostPrefix []byte, exported ...*command.Reapplication) *promotedShard {
-	marker := command.AppendPromotionMarker(nil)
+	marker := command.AppendPromotionMarker(nil, 1000)
 	if exported[0].Legacy != nil {
 		marker = command.AppendVersion3PromotionMarker(nil)
 	}

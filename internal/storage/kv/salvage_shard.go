@@ -50,6 +50,7 @@ func MergeReplicas(target *replicamerge.Source, sources []*replicamerge.Source, 
 	if err := errors.Join(shard.summarizeTransactions(), shard.recordLostProgress(patch.Loss, patch.Base.Term, pending)); err != nil {
 		return nil, err
 	}
+	shard.handle.markDamagedPins(patch.Loss)
 	patch.result = shard.handle.shardRecord
 	patch.result.HistoryStart = getSurveyedRecord(target.Record).HistoryStart
 	patch.replaced, patch.records, err = merger.ListChanges()
@@ -104,7 +105,7 @@ func (s *scratchShard) ComputeDeadline(expiry command.Expiry, stamp command.Stam
 
 func (s *scratchShard) MakeRememberedRange() engine.KeyRange {
 	end := s.handle.clock.period + 1
-	return engine.KeyRange{Start: recordloss.MakeRequestKey(end-periodCount, nil), End: recordloss.MakeRequestKey(end, nil)}
+	return engine.KeyRange{Start: recordloss.MakeRequestKey(s.handle.getOldestStoredPeriod(), nil), End: recordloss.MakeRequestKey(end, nil)}
 }
 
 func (s *scratchShard) MakeFirstSlotKey(requestID []byte) []byte {

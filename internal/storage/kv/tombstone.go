@@ -81,6 +81,9 @@ func (b *Batch) applyPromotionMarker(handle *shardHandle, term base.Term) {
 		handle.reapplyState = handle.copyReapplyState()
 		handle.reapplyState.StartProgress(base.Generation(promotionCount), handle.clock.period+periodCount)
 	}
+	if b.command.PinnedRequestLimit > 0 {
+		b.startPin(handle, base.Generation(promotionCount), b.command.PinnedRequestLimit)
+	}
 	for _, kind := range tombstoneKinds {
 		if promotionCount > 2 && !hasRunningJob {
 			oldest, previous := tombstoneSet{kind, 0}, tombstoneSet{kind, promotionCount - 1}
@@ -174,13 +177,13 @@ func (b *Batch) recordTombstones(handle *shardHandle, set tombstoneSet, writes [
 	return err
 }
 
-// recordCommandTombstones records the deletes of b.command, and the keys of conditions that have no tombstone yet. It reads
-// before it changes anything.
-func (b *Batch) recordCommandTombstones(handle *shardHandle, conditions []command.Condition) error {
-	set := handle.getCurrentTombstones(conditionKey)
+// recordCommandTombstones records the deletes of b.command, and the keys of conditions that have no tombstone yet, in the
+// sets with promotionCount. It reads before it changes anything.
+func (b *Batch) recordCommandTombstones(handle *shardHandle, promotionCount uint32, conditions []command.Condition) error {
+	set, deletes := tombstoneSet{conditionKey, promotionCount}, tombstoneSet{deletedKey, promotionCount}
 	keys, err := b.listNewConditionKeys(handle, set, conditions)
 	if err == nil {
-		err = b.recordTombstones(handle, handle.getCurrentTombstones(deletedKey), b.command.Writes)
+		err = b.recordTombstones(handle, deletes, b.command.Writes)
 	}
 	if err != nil {
 		return err
@@ -191,7 +194,7 @@ func (b *Batch) recordCommandTombstones(handle *shardHandle, conditions []comman
 	}
 	// Without this set, the expiry of a key that a Reapplication required must be a conflict, like a delete.
 	if hasOverflowed := err == nil && len(keys) > 0 && !isReserved; hasOverflowed && handle.clock.expiry.isStarted() {
-		schema.DeletePrefix(b.writes, handle.getCurrentTombstones(deletedKey).appendHeaderKey(nil, handle))
+		schema.DeletePrefix(b.writes, deletes.appendHeaderKey(nil, handle))
 	}
 	return err
 }

@@ -15,7 +15,7 @@ import (
 
 // promotedShard applies commands to shard 0 after promotionCount promotions.
 type promotedShard struct {
-	t              *testing.T
+	t              testing.TB
 	store          *Store
 	promotionCount uint32
 	epoch          base.Epoch

@@ -131,18 +131,21 @@ func (s *transactionShard) hasLaterReceipt(candidate *transaction.Intent, genera
 	return part.Receipt != nil && computeEndedGeneration(base.MakeRecoveryTerm(part.Receipt.HomeRecoveryNumber)) >= generation, err
 }
 
-// expireReceipts accompanies the deletion of the request IDs of period.
-func (b *Batch) expireReceipts(handle *shardHandle, period uint32) {
-	if handle.transactionSummary.EndPeriod(period, b.epoch) {
-		schema.DeletePrefix(b.writes, handle.appendTransactionKey(nil, transaction.AppendReceiptPrefix(nil, period)))
+// expireReceipts accompanies the expiry of the request IDs of period.
+func (b *Batch) expireReceipts(handle *shardHandle, period uint32, isPinned bool) {
+	if handle.transactionSummary.EndPeriod(period, b.epoch) && !isPinned {
+		schema.DeletePrefix(b.writes, handle.makeReceiptPrefix(period))
 	}
 }
 
 // findReceiptKey returns the key, after the namespace, of the receipt that commit has stored. It is nil if that has expired
 // or was replaced.
 func (s *Image) findReceiptKey(commit *transaction.Commit) ([]byte, error) {
-	for distance := uint32(0); distance < periodCount && commit.Intent.NeedsReceipt(s.record.Shard); distance++ {
-		key := transaction.AppendReceiptKey(nil, s.record.clock.period-distance, commit.Intent.Fingerprint)
+	if !commit.Intent.NeedsReceipt(s.record.Shard) {
+		return nil, nil
+	}
+	for _, period := range slices.Backward(s.record.listStoredPeriods()) {
+		key := transaction.AppendReceiptKey(nil, period, commit.Intent.Fingerprint)
 		value, _, err := s.view.Get(s.record.appendTransactionKey(nil, key), nil)
 		if err != nil {
 			return nil, err

@@ -81,13 +81,13 @@ func listPossibleWrites(homeWrites []command.Write, rewinds []command.RequestRec
 }
 
 func (s *transactionShard) StoreResult(request *intents.Request, result command.Result, epoch base.Epoch) error {
-	b := s.batch
+	b, record := s.batch, requestRecord{fingerprint: request.Fingerprint, result: result}
 	if len(request.Reapplication) > 0 {
-		original, hasRequest, err := describeReappliedRequest(request.Reapplication, result)
-		if !hasRequest {
+		requestID, reapplied, err := describeReappliedRequest(request.Reapplication, result)
+		if requestID == nil {
 			return err
 		}
-		request, result = &intents.Request{ID: original.RequestID, Fingerprint: original.Fingerprint}, original.Result
+		request, record = &intents.Request{ID: requestID}, reapplied
 	} else if s.handle.reapplyState != nil {
 		b.storePossibleRetry(s.handle, &command.RequestRecord{RequestID: request.ID, Fingerprint: request.Fingerprint}, result.Status == command.StatusApplied)
 	}
@@ -102,7 +102,8 @@ func (s *transactionShard) StoreResult(request *intents.Request, result command.
 		}
 	}
 	slotID := makeSlotID(request.ID, uint32(len(earlier)))
-	b.recordRequest(s.handle, slotID, xxhash.Sum64(slotID), requestRecord{fingerprint: request.Fingerprint, result: result, epoch: epoch})
+	record.epoch = epoch
+	b.recordRequest(s.handle, slotID, xxhash.Sum64(slotID), record)
 	return nil
 }
 
@@ -167,19 +168,29 @@ func (s *transactionShard) LoadPart(intent *transaction.Intent) error {
 	if _, err := s.recordExportedPart(intent, true); err != nil {
 		return err
 	}
-	return s.loadTombstones(intent.Conditions)
+	return s.loadTombstones(intent)
 }
 
-func (s *transactionShard) loadTombstones(conditions []command.Condition) error {
-	if countPromotions(s.handle.clock.lastTerm) == 0 {
-		return nil
+// selectTombstoneSets returns the promotionCount of the sets for the deletes and conditions of intent. One that a promotion of
+// version.V6 has retained belongs to the ended generation, so it is no client's command for the exports of that.
+func (s *transactionShard) selectTombstoneSets(intent *transaction.Intent) uint32 {
+	ended := computeEndedGeneration(s.batch.entry.Term)
+	if computeEndedGeneration(intent.Attempt.Term) < ended && s.handle.pins.findPin(ended) >= 0 {
+		return uint32(ended) - 1
 	}
-	for _, kind := range tombstoneKinds {
-		if _, _, err := s.batch.loadTombstoneHeader(s.handle, s.handle.getCurrentTombstones(kind)); err != nil {
-			return err
+	return countPromotions(s.handle.clock.lastTerm)
+}
+
+func (s *transactionShard) loadTombstones(intent *transaction.Intent) error {
+	promotionCount := s.selectTombstoneSets(intent)
+	for _, count := range slices.Compact([]uint32{promotionCount, countPromotions(s.handle.clock.lastTerm)}) {
+		for index := 0; count > 0 && index < len(tombstoneKinds); index++ {
+			if _, _, err := s.batch.loadTombstoneHeader(s.handle, tombstoneSet{tombstoneKinds[index], count}); err != nil {
+				return err
+			}
 		}
 	}
-	_, err := s.batch.listNewConditionKeys(s.handle, s.handle.getCurrentTombstones(conditionKey), conditions)
+	_, err := s.batch.listNewConditionKeys(s.handle, tombstoneSet{conditionKey, promotionCount}, intent.Conditions)
 	return err
 }
 
@@ -253,7 +264,7 @@ func (s *transactionShard) writeExclusively(intent *transaction.Intent) (isWritt
 		}
 	}
 	if s.isClientWrite {
-		if err := b.recordCommandTombstones(handle, conditions); err != nil {
+		if err := b.recordCommandTombstones(handle, s.selectTombstoneSets(intent), conditions); err != nil {
 			return false, err
 		}
 	}

@@ -2,8 +2,8 @@ package reapply
 
 import (
 	"cmp"
+	"slices"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -33,12 +33,16 @@ func (t *Transaction) findConflict(part *command.Reapplication) (found conflict,
 	if t.header.IsRejection {
 		return conflict{}, 0, nil
 	}
-	for ruleIndex, check := range conflictRules {
-		if found, err := check(t, part); found.isSet() || err != nil {
-			return found, ruleIndex, err
+	for ruleIndex = range conflictRules {
+		if found, err = conflictRules[ruleIndex](t, part); found.isSet() || err != nil {
+			break
 		}
 	}
-	return conflict{}, 0, nil
+	// Any other status would state that the transaction is absent.
+	if t.presence == presenceUnknown && (found.isSet() || t.isUnsafeToRepeat(part)) && !slices.Contains(finalStatuses, found.status) {
+		found = conflict{status: command.StatusPresenceUnknown}
+	}
+	return found, ruleIndex, err
 }
 
 // checkEachWrite returns the first status of check that is not zero.
@@ -130,10 +134,6 @@ func (t *Transaction) checkRequests(part *command.Reapplication) (conflict, erro
 
 // checkKeys finds a written or required key that is not in the state from which the old site continued.
 func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
-	retainedAttempt, err := t.findRetainedAttempt(part)
-	if err != nil {
-		return conflict{}, err
-	}
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		current, err := t.shard.ReadVersion(write.Key)
 		if err != nil {
@@ -146,14 +146,15 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 			if current != 0 { // Concurrent additions have no order, and a value with a ttl stores no SumOrigin.
 				return 0, nil
 			}
-			return t.checkAbsentKey(write, retainedAttempt != 0)
-		case state.isRenumbered && !state.precedesWrite(write) && !t.isCommutative(write):
+			return t.checkAbsentKey(write)
+		// An addition does not commute with the delete of a retained intent that the old site may have aborted.
+		case state.isRenumbered && !state.precedesPosition(t.header.Version) && (!t.isCommutative(write) || current == 0 && state.unconfirmedCount > 0):
 			return command.StatusConditionFailed, nil
-		case state.precedesWrite(write) && current != 0 && t.canRenumber:
+		case state.precedesPosition(t.header.Version) && current != 0 && t.canRenumber:
 			t.needsRenumbering = t.needsRenumbering || !write.IsCondition && !t.isCommutative(write)
 			return 0, nil
 		case current == 0:
-			return t.checkAbsentKey(write, retainedAttempt != 0)
+			return t.checkAbsentKey(write)
 		case current > write.Version && t.isCommutative(write):
 			return t.checkChangedCounter(write)
 		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
@@ -161,30 +162,24 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 			return command.StatusConditionFailed, nil
 		}
 		// Replacing the value of a retained entry that the old site discarded would leave its transaction in part.
-		isDiscarded := t.mayDiverge(write) && current >= t.header.FirstDiverged && current <= t.header.LastDiverged &&
-			current != write.Version && current != retainedAttempt
+		isDiscarded := t.mayDiverge(write) && t.isDiverged(current) && current != write.Version
 		return selectStatus(current > write.Version || isDiscarded, command.StatusDiverged), nil
 	})
 }
 
-// mayDiverge reports whether write may have been computed without a retained entry that changed its key.
+// mayDiverge reports whether write conflicts with a diverged entry that has changed its key. Such an entry counts like the command
+// of a client: even an unconditional put would replace a write whose retry is then skipped.
 func (t *Transaction) mayDiverge(write *command.ExportedWrite) bool {
-	return t.header.LastDiverged != 0 && !t.header.IsUnconditional && !write.IsRewritten && !t.isCommutative(write)
+	return t.header.LastDiverged != 0 && !write.IsRewritten && !t.isCommutative(write)
 }
 
-// findRetainedAttempt returns the version of a successful attempt of the same request among the diverged entries, or zero.
-func (t *Transaction) findRetainedAttempt(part *command.Reapplication) (base.Version, error) {
-	if t.header.LastDiverged == 0 || len(part.Requests) == 0 {
-		return 0, nil
-	}
-	first, _, err := t.shard.FindRequest(part.Requests[len(part.Requests)-1].RequestID)
-	if first.Result.Status != command.StatusApplied {
-		return 0, err
-	}
-	return first.Result.Version, err
+// mayFollowDivergedDelete takes a write whose key is absent. A diverged delete leaves no tombstone.
+func (t *Transaction) mayFollowDivergedDelete(write *command.ExportedWrite) bool {
+	isDelta := t.header.IsMultiTag() && t.isCommutative(write) // The sum of a single-tag addition would bring back the deleted value.
+	return t.header.LastDiverged != 0 && !t.header.IsUnconditional && !write.IsRewritten && !isDelta && (write.Delete || write.IsUpdate)
 }
 
-func (t *Transaction) checkAbsentKey(write *command.ExportedWrite, hasRetainedAttempt bool) (command.Status, error) {
+func (t *Transaction) checkAbsentKey(write *command.ExportedWrite) (command.Status, error) {
 	byClient, err := t.findClientDelete(write)
 	if err != nil {
 		return 0, err
@@ -196,7 +191,7 @@ func (t *Transaction) checkAbsentKey(write *command.ExportedWrite, hasRetainedAt
 		return command.StatusConditionFailed, nil
 	case max(byClient, byExport) == EventUnknown:
 		return command.StatusDeletesUnknown, nil
-	case !t.mayDiverge(write) || hasRetainedAttempt || !write.Delete && !write.IsUpdate:
+	case !t.mayFollowDivergedDelete(write):
 		return 0, nil
 	}
 	isReapplied, err := t.records.findReappliedAbsence(write.Key) // Otherwise a retained entry may have deleted the key.

@@ -11,10 +11,10 @@ import (
 // An addition returns with its exported value and version if its counter has the value that it read in the old site.
 // Otherwise it is rebased: its delta is added to the current value, within its bounds, and the sum gets a new version.
 
-// isCommutative reports whether write may be rebased. A diverged entry or the remembered result may stand for an execution
-// that the counter already includes.
+// isCommutative reports whether write may be rebased. The remembered result may stand for an execution that the counter
+// already includes.
 func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
-	return write.IsCommutative && t.header.IsCommand && (t.header.IsMultiTag() || t.header.LastDiverged == 0 && !t.hasOriginalResult)
+	return write.IsCommutative && t.header.IsCommand && (t.header.IsMultiTag() || !t.hasOriginalResult)
 }
 
 // checkChangedCounter takes a commutative write whose key has a later version. That is a conflict unless the key has only
@@ -37,7 +37,7 @@ func (t *Transaction) checkChangedCounter(write *command.ExportedWrite) (command
 	case len(t.header.Requests) > 0 && t.hasClientCommand() && !t.retries.IsComplete:
 		return command.StatusRejectionsUnknown, nil
 	case origin.Version > write.Version:
-		return t.checkAbsentKey(write, false)
+		return t.checkAbsentKey(write)
 	default:
 		return 0, nil
 	}
@@ -73,6 +73,9 @@ func (t *Transaction) checkRestoredAdditions(part *command.Reapplication, epoch 
 		}
 	}
 	for generation := t.header.GetID().Generation; generation <= t.context.LastGeneration && len(additions) > 0; generation++ {
+		if progress := t.state.FindProgress(generation); progress != nil && progress.LostRecords&ShardRecords != 0 {
+			return conflict{status: command.StatusPresenceUnknown}, nil // The record of a restore may be among them.
+		}
 		rules := command.ReapplicationRules{Generation: generation, Epoch: lowestEpoch}
 		if generation == t.header.Generation {
 			rules.Epoch = epoch

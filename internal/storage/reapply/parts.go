@@ -1,8 +1,11 @@
 package reapply
 
 import (
+	"slices"
+
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
 // An exported multi-tag transaction is executed again as a new attempt (package transaction). Each prepare applies the rules of
@@ -15,6 +18,8 @@ const (
 	recoveredSuffix = "\x14"
 	// markExecuted: the key is the encoded command.TransactionID of a multi-tag transaction that an export has executed again.
 	markExecuted keyMark = "\x15"
+	// markRetried: the key is such an ID of a transaction whose request has had another execution.
+	markRetried keyMark = "\x16"
 )
 
 // makeAttemptKey includes the home, because a command.TransactionID is unique only there.
@@ -22,7 +27,7 @@ func makeAttemptKey(attempt command.Attempt) []byte {
 	return AppendID(codec.AppendUvarint(nil, attempt.Home), attempt.GetID())
 }
 
-// CheckPart changes nothing. It returns command.StatusApplicable if the shard may prepare part, whose bounds it ignores.
+// CheckPart changes no key. It returns command.StatusApplicable if the shard may prepare part, whose bounds it ignores.
 // Replayed means that the home has decided the transaction before, and Version is then set if the work list has it open.
 // A transaction is answered before its parts are written, so a conflict on a key that an earlier one still locks is not final.
 // The status is then command.StatusShardLocked.
@@ -32,8 +37,14 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 			return command.Result{Status: command.StatusPartRecovered}, err
 		}
 	}
+	if err := t.loadPartHistory(part); err != nil {
+		return command.Result{}, err
+	}
+	if t.presence == presencePart {
+		return command.Result{Status: command.StatusPartRecovered}, nil
+	}
 	if t.header.Part.IsHome() {
-		if result, err := t.findWholeDecision(part); result.Status != 0 || err != nil {
+		if result, err := t.findWholeDecision(); result.Status != 0 || err != nil {
 			return result, err
 		}
 	}
@@ -58,15 +69,29 @@ func (t *Transaction) findRecovery() (record Record, isFound bool, err error) {
 	return record, isFound, err
 }
 
-// findWholeDecision returns the zero value if the transaction is absent, and may be executed.
-func (t *Transaction) findWholeDecision(part *command.Reapplication) (command.Result, error) {
-	if err := t.loadHistory(part); err != nil {
-		return command.Result{}, err
+// loadPartHistory is loadHistory for a part. Only the home has the WorkItem.
+func (t *Transaction) loadPartHistory(part *command.Reapplication) error {
+	if t.header.Part.IsHome() {
+		return t.loadHistory(part)
 	}
-	isPresent := t.retries.HasSuccess || t.item.State == ItemApplied
+	return t.loadPresence(part)
+}
+
+// findWholeDecision follows loadHistory. It returns the zero value unless the transaction is present, or the work list decides it.
+func (t *Transaction) findWholeDecision() (command.Result, error) {
+	isPresent := t.presence == presenceWhole || t.item.State == ItemApplied
+	if t.presence == presenceWhole { // A rerun must find that after the release of the request IDs.
+		t.records.storeMark(AppendID(nil, t.header.GetID()), markRetried, t.context.Version)
+	}
 	for generation := t.header.Generation - 1; generation <= t.header.Generation+1 && !isPresent; generation++ {
 		var err error
 		if isPresent, err = t.selectRecords(generation).findMark(AppendID(nil, t.header.GetID()), markExecuted); err != nil {
+			return command.Result{}, err
+		}
+	}
+	if !isPresent {
+		var err error
+		if isPresent, err = t.records.findMark(AppendID(nil, t.header.GetID()), markRetried); err != nil {
 			return command.Result{}, err
 		}
 	}
@@ -92,6 +117,9 @@ func (t *Transaction) describeItem(isReplayed bool) command.Result {
 
 func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, error) {
 	if t.header.IsResolution() {
+		if t.isUnsafeToRepeat(part) {
+			return conflict{status: command.StatusPresenceUnknown}, nil
+		}
 		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil || t.header.OverridesRejection {
 			return restored, err
 		}
@@ -110,7 +138,8 @@ func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, e
 
 // executeMultiTagCommand is ExecuteCommand for the commands that write no part.
 func (t *Transaction) executeMultiTagCommand() (command.Result, error) {
-	if t.shard.HasIntent(t.header.Part.Attempt) || t.header.Action == command.ReapplyListParts && t.shard.IsReexecuting(t.header.GetID()) {
+	hasIntent := t.shard.HasIntent(t.header.Part.Attempt) || t.shard.HasRetainedIntent(t.header.Generation, t.header.Part.Fingerprint)
+	if hasIntent || t.header.Action == command.ReapplyListParts && t.shard.IsReexecuting(t.header.GetID()) {
 		return command.Result{Status: command.StatusShardLocked}, nil
 	}
 	switch t.recordMergedRejections(); t.header.Action {
@@ -145,11 +174,15 @@ func (t *Transaction) previewPart() (command.Result, error) {
 
 func (t *Transaction) confirmRecovery() error {
 	key := makeAttemptKey(t.header.Part.Attempt)
+	if t.presence == presencePart { // A rerun must find that after the release of the request IDs.
+		t.records.storeKeyRecord(key, recoveredSuffix, Record{Transaction: t.context.Version, Payload: 1})
+		return nil
+	}
 	record, isFound, err := t.records.loadKeyRecord(key, recoveredSuffix)
 	if !isFound || record.Payload != 0 || err != nil {
 		return err
 	}
-	if err := t.records.confirmWrites(t.header.Writes, record.Transaction); err != nil {
+	if err := t.records.confirmWrites(t.header, record.Transaction); err != nil {
 		return err
 	}
 	t.records.storeKeyRecord(key, recoveredSuffix, Record{Transaction: record.Transaction, Payload: 1, IsPermanent: true})
@@ -159,7 +192,10 @@ func (t *Transaction) confirmRecovery() error {
 // listParts returns the decision of the home, which is the conflict of the header unless it has had another.
 func (t *Transaction) listParts() (command.Result, error) {
 	header := t.header
-	decided, err := t.findWholeDecision(header)
+	if err := t.loadHistory(header); err != nil {
+		return command.Result{}, err
+	}
+	decided, err := t.findWholeDecision()
 	isOpen := t.item.State == ItemOpen
 	switch {
 	case err != nil:
@@ -167,7 +203,10 @@ func (t *Transaction) listParts() (command.Result, error) {
 	case decided.Status == command.StatusApplied && isOpen:
 		t.closeWorkItem(ItemApplied)
 		return decided, nil
+	case header.WithheldStatus == command.StatusPartRecovered:
+		return command.Result{Status: header.WithheldStatus}, t.closeRecoveredItem()
 	case isOpen && header.WithheldStatus == command.StatusRequestIDReused:
+	case isOpen && header.WithheldStatus == command.StatusPresenceUnknown && t.item.WriteCount <= header.CountWrites():
 	case decided.Status != 0:
 		return decided, nil
 	case isOpen && header.WithheldStatus == command.StatusPartsMissing && t.item.WriteCount >= header.CountWrites():
@@ -177,6 +216,29 @@ func (t *Transaction) listParts() (command.Result, error) {
 	t.Verdict.contents.AddPart(header)
 	t.storeWorkPart(header, true)
 	return t.describeItem(false), nil
+}
+
+// closeRecoveredItem closes an open item, unless it writes a key that the present parts of the header do not.
+func (t *Transaction) closeRecoveredItem() error {
+	if t.item.State != ItemOpen {
+		return nil
+	}
+	stored, err := t.shard.LoadWorkRecord(MakePartKey(t.item.ID, 0))
+	if err != nil || stored == nil {
+		return err
+	}
+	listed, err := command.DecodeStoredReapplication(stored)
+	if err != nil {
+		return schema.MakeRecordError([]byte{byte(schema.KindInternal)})
+	}
+	isPresent := map[string]bool{}
+	for _, write := range t.header.Writes {
+		isPresent[string(write.Key)] = true
+	}
+	if !slices.ContainsFunc(listed.Writes, func(write command.ExportedWrite) bool { return !write.IsCondition && !isPresent[string(write.Key)] }) {
+		t.closeWorkItem(ItemApplied)
+	}
+	return nil
 }
 
 // PlanPartWrite precedes the commit of a part that CheckPart has accepted. It does the reads of the returned function, which
@@ -199,7 +261,7 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 	if err != nil {
 		return nil, err
 	}
-	renumberKeys, err := t.records.planRenumbering(t.shard, part.Writes, t.context.Version, true)
+	renumberKeys, err := t.records.planRenumbering(t.shard, part.Writes, t.context.Version, t.header)
 	return func() {
 		renumberKeys()
 		closeItem()
@@ -224,7 +286,7 @@ func PlanRecovery(shard Shard, context Context, state *State, attempt command.At
 		return func() {}, nil
 	}
 	records := recordSet{shard, state, context.LastGeneration}
-	renumberKeys, err := records.planRenumbering(shard, writes, context.Version, false)
+	renumberKeys, err := records.planRenumbering(shard, writes, context.Version, nil)
 	return func() {
 		renumberKeys()
 		records.storeKeyRecord(makeAttemptKey(attempt), recoveredSuffix, Record{Transaction: context.Version, IsPermanent: true})

@@ -105,7 +105,7 @@ const (
 	markEarlierAbsence keyMark = "\x0c"
 	// markLaterRejection: the key is a request ID that the export of the next promotion lists as rejected.
 	markLaterRejection keyMark = "\x10"
-	// markInstalled: the key is an encoded command.TransactionID with a delta, which the other export has installed.
+	// markInstalled: the key is an encoded command.TransactionID that the other export has installed.
 	markInstalled keyMark = "\x11"
 )
 

@@ -28,9 +28,10 @@ type keyState struct {
 	unconfirmedCount int
 }
 
-// precedesWrite reports whether the key is in a state from which the old site continued to write.
-func (k keyState) precedesWrite(write *command.ExportedWrite) bool {
-	return k.isRenumbered && k.unconfirmedCount == 0 && k.exportedVersion <= write.Version
+// precedesPosition reports whether the key is in a state from which the old site continued to the transaction at position. The
+// version of a write cannot tell that, because an export that is dropped again has both old and new versions.
+func (k keyState) precedesPosition(position base.Version) bool {
+	return k.isRenumbered && k.unconfirmedCount == 0 && k.exportedVersion <= position
 }
 
 func (s recordSet) hasRenumberedKeys() bool {
@@ -113,8 +114,12 @@ func (s recordSet) findExportedOrigin(key []byte, version base.Version) (base.Ve
 }
 
 // planRenumbering precedes writes, which get version. It does the reads of the returned function, which updates the states of
-// their keys. isConfirmed is unset for a retained intent.
-func (s recordSet) planRenumbering(shard Shard, writes []command.ExportedWrite, version base.Version, isConfirmed bool) (func(), error) {
+// their keys. header is that of their exported transaction, or nil for a retained intent.
+func (s recordSet) planRenumbering(shard Shard, writes []command.ExportedWrite, version base.Version, header *command.Reapplication) (func(), error) {
+	isConfirmed, diverged := header != nil, VersionRange{}
+	if isConfirmed {
+		diverged = VersionRange{header.FirstDiverged, header.LastDiverged}
+	}
 	states := make([]keyState, len(writes))
 	for index := range writes {
 		write := &writes[index]
@@ -129,7 +134,7 @@ func (s recordSet) planRenumbering(shard Shard, writes []command.ExportedWrite, 
 		if err != nil {
 			return nil, err
 		}
-		if !state.isRenumbered && (current == 0 || shard.FindIssuingGeneration(current) <= s.generation) {
+		if !state.isRenumbered && (current == 0 || shard.FindIssuingGeneration(current) <= s.generation && !diverged.containsVersion(current)) {
 			state = keyState{isRenumbered: true, exportedVersion: current}
 		}
 		if state.version, state.exportedVersion = version, max(state.exportedVersion, write.Version); write.Delete {
@@ -152,8 +157,10 @@ func (s recordSet) planRenumbering(shard Shard, writes []command.ExportedWrite, 
 	}, nil
 }
 
-// confirmWrites takes the exported writes that a retained intent has performed with version. It must be called once for those.
-func (s recordSet) confirmWrites(writes []command.ExportedWrite, version base.Version) error {
+// confirmWrites takes the exported part that a retained intent has written with version. It must be called once for that. An addition
+// in a diverged shard stays unconfirmed, because its counter may include a diverged one.
+func (s recordSet) confirmWrites(part *command.Reapplication, version base.Version) error {
+	writes := part.Writes
 	records := make([]Record, len(writes))
 	for index := range writes {
 		var err error
@@ -162,7 +169,7 @@ func (s recordSet) confirmWrites(writes []command.ExportedWrite, version base.Ve
 		}
 	}
 	for index, record := range records {
-		if write := &writes[index]; !write.IsCondition && record.Payload&unconfirmedBit != 0 {
+		if write := &writes[index]; !write.IsCondition && record.Payload&unconfirmedBit != 0 && (write.Delta == nil || part.LastDiverged == 0) {
 			s.storeKeyState(write.Key, keyState{true, record.Transaction, write.Version, int(record.Payload-unconfirmedBit) - 1})
 			s.storeOrigin(write, version)
 		}

@@ -32,7 +32,7 @@ const (
 	EventFound
 )
 
-// Retries says what has become of a request with an addition since a promotion, also after its request ID has expired.
+// Retries says what has become of a request with an addition or several tags in the deduplication window after a promotion.
 type Retries struct {
 	HasSuccess, HasRejection bool
 	// IsComplete is set if the shard has recorded every attempt in the deduplication window after the promotion.
@@ -56,6 +56,7 @@ type Context struct {
 type Shard interface {
 	RecordStore
 	WorkListStore
+	ExecutionReader
 	// ReadVersion returns zero for an absent key.
 	ReadVersion(key []byte) (base.Version, error)
 	// ReadValue returns the zero value for an absent key. The body is valid until the next call of any method.

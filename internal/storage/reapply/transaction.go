@@ -69,8 +69,9 @@ type Transaction struct {
 	progress *Progress
 	records  recordSet
 	// The remaining fields are the results of loadHistory. item is the zero value unless the work list has the transaction.
-	item    WorkItem
-	retries Retries
+	item     WorkItem
+	retries  Retries
+	presence presence
 	// hasOriginalResult is set if the shard remembers the exported result, so the keys may have the transaction.
 	hasOriginalResult bool
 	// sums are the results of computeSums for the last validated part.
@@ -154,7 +155,7 @@ func (t *Transaction) describeProgress() command.Result {
 }
 
 // finalStatuses take precedence over Reapplication.WithheldStatus.
-var finalStatuses = []command.Status{command.StatusDiscarded, command.StatusProgressLost}
+var finalStatuses = []command.Status{command.StatusDiscarded, command.StatusProgressLost, command.StatusPresenceUnknown}
 
 // ValidatePart changes no key. With isFinal, the transaction ends with result and nothing is installed. Replayed
 // then means that the shard had decided it before.
@@ -189,23 +190,10 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 
 // loadHistory reads what has happened to the transaction as a whole.
 func (t *Transaction) loadHistory(part *command.Reapplication) (err error) {
-	if t.item, err = t.loadWorkItem(); err != nil || !t.header.IsCommand || len(part.Requests) != 1 {
+	if t.item, err = t.loadWorkItem(); err != nil {
 		return err
 	}
-	request := &part.Requests[0]
-	isMultiTag := t.header.IsMultiTag() // A retained intent is a retry that is no client's command.
-	if !t.hasClientCommand() && !t.isEarlierExport() && !part.HasDelta() && !isMultiTag {
-		return nil
-	}
-	first, _, err := t.shard.FindRequest(request.RequestID)
-	isExecuted := first.Result.Status == command.StatusApplied && first.Fingerprint == request.Fingerprint
-	t.hasOriginalResult = isExecuted && first.Result.Version == request.Result.Version
-	if err == nil && (isMultiTag || part.HasDelta() && (t.hasClientCommand() || t.isEarlierExport())) {
-		t.retries, err = t.shard.FindRetries(t.header.Generation, request)
-	}
-	// The versions of a retained attempt are below those of every client since the promotion.
-	t.retries.HasSuccess = t.retries.HasSuccess || isExecuted && first.Result.Version > max(request.Result.Version, t.header.LastDiverged)
-	return err
+	return t.loadPresence(part)
 }
 
 // GetResult follows the validation of all parts. The Version of a conflict is zero unless the work list has it.
@@ -247,13 +235,13 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 	if err := t.compareWithOtherExport(part, &verdict); err != nil {
 		return err
 	}
-	isInstalled, err := t.findInstallation(part)
+	isInstalled, err := t.findInstallation()
 	if err != nil {
 		return err
 	}
 	// The other export has a command whole or not at all, but its deltas and deletes may have other versions there.
 	verdict.hasNewWrite = verdict.hasNewWrite && (!t.header.IsCommand || !verdict.hasRepeatedWrite)
-	verdict.isPresent = isInstalled || t.retries.HasSuccess || t.item.State == ItemApplied
+	verdict.isPresent = isInstalled || t.presence == presenceWhole || t.item.State == ItemApplied
 	verdict.writeCount, verdict.hasRewindWrite = verdict.writeCount+len(part.Writes), verdict.hasRewindWrite || part.HasRewindWrite()
 	verdict.contents.AddPart(part)
 	t.Verdict = verdict
@@ -417,7 +405,7 @@ func (t *Transaction) planRenumbering(part, installed *command.Reapplication) (f
 			writes = append(writes, part.Writes[index])
 		}
 	}
-	return t.records.planRenumbering(t.shard, writes, t.context.Version, true)
+	return t.records.planRenumbering(t.shard, writes, t.context.Version, t.header)
 }
 
 func (t *Transaction) getFirstEpoch() base.Epoch {

@@ -91,9 +91,9 @@ func (t *Transaction) isPassedByEarlierExport(write *command.ExportedWrite) bool
 	return earlier != nil && write.Version <= earlier.UndonePosition
 }
 
-// findInstallation reports whether the other export has installed t. The versions of counters cannot tell.
-func (t *Transaction) findInstallation(part *command.Reapplication) (bool, error) {
-	if t.context.LastGeneration < 2 || !part.HasDelta() {
+// findInstallation reports whether the other export has installed t. The versions of counters and of renumbered keys cannot tell.
+func (t *Transaction) findInstallation() (bool, error) {
+	if t.context.LastGeneration < 2 {
 		return false, nil
 	}
 	return t.records.findMark(AppendID(nil, t.header.GetID()), markInstalled)
@@ -102,10 +102,10 @@ func (t *Transaction) findInstallation(part *command.Reapplication) (bool, error
 // recordInstallation stores what the other export needs to know about the installed part as a whole.
 func (t *Transaction) recordInstallation(part *command.Reapplication) {
 	generation, id := t.header.Generation, t.header.GetID()
-	if part.HasDelta() && t.isEarlierExport() {
+	if t.isEarlierExport() {
 		t.selectRecords(generation+1).storeMark(AppendID(nil, id), markInstalled, t.header.Version)
 	}
-	if part.HasDelta() && id.Generation < generation {
+	if id.Generation < generation {
 		t.selectRecords(generation-1).storeMark(AppendID(nil, id), markInstalled, t.header.Version)
 	}
 	for index := 0; index < len(part.Requests) && generation > 1; index++ {

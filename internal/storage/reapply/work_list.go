@@ -232,16 +232,17 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	}
 	// A later export has decided the range of a withheld transaction, and has it if it took effect.
 	listing := t.state.FindProgress(t.item.Generation)
-	if t.Verdict.isPresent = t.retries.HasSuccess || t.item.IsWithheld && listing != nil && listing.Position >= t.item.Version; t.Verdict.isPresent {
+	if t.Verdict.isPresent = t.presence == presenceWhole || t.item.IsWithheld && listing != nil && listing.Position >= t.item.Version; t.Verdict.isPresent {
 		return command.Result{}, false, nil
+	}
+	if t.isUnsafeToRepeat(part) {
+		return t.relistItem(command.StatusPresenceUnknown), true, nil
 	}
 	if t.header.IsCommand && !t.header.OverridesRejection {
 		if retry, err := t.checkRequests(part); err != nil {
 			return command.Result{}, false, err
 		} else if retry.isSet() { // Its client has got a final rejection, and may have sent a new transaction instead.
-			t.item.Status = retry.status
-			t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
-			return command.Result{Status: retry.status}, true, nil
+			return t.relistItem(retry.status), true, nil
 		}
 	}
 	if restored, err := t.checkRestoredAdditions(part, t.item.Epoch); restored.isSet() || err != nil {
@@ -256,6 +257,13 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	sums, failure, err := t.computeSums(part, func(write *command.ExportedWrite) bool { return write.Delta != nil })
 	t.sums = sums
 	return command.Result{Status: failure.status, FailedCondition: failure.writeIndex}, failure.isSet(), err
+}
+
+// relistItem gives the open item the conflict that a resolution has found, and returns the result of that.
+func (t *Transaction) relistItem(status command.Status) command.Result {
+	t.item.Status = status
+	t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
+	return command.Result{Status: status}
 }
 
 func (t *Transaction) getResolutionResult() command.Result {

@@ -256,15 +256,17 @@ func TestDryRunListsNoCreatedKeyAsDiverged(t *testing.T) {
 	})
 }
 
-// The unconditional put replaces the retained value before the conditional one reads the key.
-func TestDryRunListsNoReplacedKeyAsDiverged(t *testing.T) {
+// The unconditional put must not replace the retained value, whose request ID the shard would still acknowledge.
+func TestDryRunListsPutOfDivergedKey(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		s.CommitTransaction(s.MakePut("unrelated0", 0))
 		predicted, actual := applyAfterDivergence(s, func() {
 			commitConditionalPut(s, "paid0", "unrelated0", s.CommitTransaction(s.MakePut("unrelated0", 0)).Response.Result.Version)
 		})
-		require.Empty(t, actual)
-		require.Empty(t, predicted)
+		for _, conflicts := range [][]reconcile.Conflict{predicted, actual} {
+			require.Len(t, conflicts, 2)
+			require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyDiverged, reconcile.ReasonEarlierConflict}, []reconcile.Reason{conflicts[0].Reason, conflicts[1].Reason})
+		}
 	})
 }
 

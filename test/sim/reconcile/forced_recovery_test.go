@@ -116,8 +116,11 @@ func TestExportHasWritesWithIndexesOfRetainedEntries(t *testing.T) {
 		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		file, summary := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		require.Empty(s.T, summary.Unreadable)
-		require.Equal(s.T, []reconcile.Reason{reconcile.ReasonKeyDiverged}, s.ApplyExport(file))
-		require.Equal(s.T, expected, s.ReadContents())
+		require.Empty(s.T, s.ApplyExport(file))
+		require.Equal(s.T, "51", readValue(s, "missed0"), "the dropped addition follows the 50 retained ones")
+		actual := s.ReadContents()
+		actual[string(s.MakeKey("missed0"))] = expected[string(s.MakeKey("missed0"))]
+		require.Equal(s.T, expected, actual)
 	})
 }
 

@@ -46,7 +46,7 @@ func TestDroppedWriteDoesNotReplacePartOfUncommittedTransaction(t *testing.T) {
 		s.CommitTransaction(s.MakeAddition("source0", 100))
 		retainUncommittedCommand(s, newTransfer(s, "first0", 70), func() { s.RunOperations(time.Minute, newTransfer(s, "second0", 60)) })
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
-		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyDiverged}, s.ApplyExport(file))
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonOutOfBounds}, s.ApplyExport(file))
 		require.Equal(t, []string{"30", "70", ""}, []string{readValue(s, "source0"), readValue(s, "first0"), readValue(s, "second0")})
 	})
 }

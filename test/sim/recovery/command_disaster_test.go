@@ -174,6 +174,7 @@ func (s *scenario) interruptApply() {
 			case reasons[id] == "":
 				first.reapplyExecution(units[id], e, getExpectedState(expected, e.account))
 			case (reasons[id] == "possibly_rejected" || reasons[id] == "possibly_deleted") && first.salvagedShards[id.Shard]: // As in predictConflicts.
+			case reasons[id] == "possibly_applied" && s.mayLackPresence(first, e):
 			case reasons[id] == "request_repeated" && len(e.transaction.executions) > 1: // As in predictConflicts.
 			case reasons[id] == "request_repeated" && slices.ContainsFunc(units[id].executions, isAnsweredAgain):
 			case reasons[id] == "possibly_rejected" && lacksRejections[id.Shard]:

@@ -26,7 +26,7 @@ func (u *unit) findLine(key string) exportLine {
 // isCommutative reports whether the write of key can return on top of other additions.
 func (u *unit) isCommutative(key string) bool {
 	line := u.findLine(key)
-	return line.Command && line.Commutative && line.LastDiverged == 0
+	return line.Command && line.Commutative
 }
 
 // rebaseAddition returns the sum that u gives key in current, unless it writes the exported value.

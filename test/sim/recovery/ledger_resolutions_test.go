@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/bank"
 )
@@ -12,34 +11,60 @@ import (
 // resolveTransfers resolves some open conflicts of transactions across tags. `--apply` ignores conditions and earlier rejections,
 // which the ledger's model cannot express, so those transactions are discarded.
 func (s *scenario) resolveTransfers() {
+	s.visitListedTransfers(func(id string, _ reconcile.Reason, t lostTransfer) {
+		if s.DrawChance(0.7) {
+			s.resolveTransfer(id, t)
+		}
+	})
+}
+
+// checkListedTransfers follows an apply. Only the reason possibly_applied or progress_lost may list a transaction that is present.
+// A client can have retried a transaction since an earlier run listed it, so those are exempt.
+func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
+	if len(s.attemptConflicts) == 0 {
+		return
+	}
+	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer) {
+		isUncertain := reason == reconcile.ReasonPossiblyApplied || reason == reconcile.ReasonProgressLost
+		isWhole := applied[t.ledger].Contains(t.Transaction) && !slices.Contains(t.ledger.ListBroken(s.Bank.ReadLedger(t.ledger)), t.Transaction)
+		if isWhole && !isUncertain && !s.wasListed[id] {
+			s.Failf("I14: dr reconcile apply lists %s as %s, although it is present", t, reason)
+		}
+		s.wasListed[id] = true
+	})
+}
+
+// visitListedTransfers visits each open conflict of a transaction across tags.
+func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.Reason, t lostTransfer)) {
 	var output struct {
 		Conflicts []struct {
 			ID        string
 			Reason    reconcile.Reason
-			Shard     base.ShardID
 			RequestID string `json:"request_id"`
+			Writes    []struct{ Key string }
 		}
 	}
 	s.requireSuccess(s.runCommand("dr", "conflicts", "list"), &output)
 	for _, listed := range output.Conflicts {
 		for _, ledger := range s.Bank.ListCheckedLedgers() {
-			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { return t.RequestID == listed.RequestID })
-			if index >= 0 && strings.Contains(listed.ID, ".") && s.DrawChance(0.7) {
-				mayLackRetry := listed.Reason == reconcile.ReasonPossiblyRejected && s.promotion != nil && s.promotion.salvagedShards[listed.Shard]
-				s.resolveTransfer(listed.ID, mayLackRetry, lostTransfer{ledger.Transactions[index], ledger})
+			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { // Only the part of the home has the request ID.
+				return t.RequestID == listed.RequestID || slices.ContainsFunc(listed.Writes, func(write struct{ Key string }) bool {
+					return slices.Contains(t.ListReceiptKeys(), write.Key)
+				})
+			})
+			if index >= 0 && strings.Contains(listed.ID, ".") {
+				visit(listed.ID, listed.Reason, lostTransfer{ledger.Transactions[index], ledger})
 			}
 		}
 	}
 }
 
-func (s *scenario) resolveTransfer(id string, mayLackRetry bool, t lostTransfer) {
+func (s *scenario) resolveTransfer(id string, t lostTransfer) {
 	isRejection := func(call *bank.Call) bool {
 		return call.Transaction == t.Transaction && call.IsAnswered() && !call.IsAcknowledged()
 	}
 	action, call := "--discard", &bank.Call{}
-	// A salvage can drop the record of a retry. The operator then looks the transaction up, as the manual says for that reason.
-	isFound := mayLackRetry && t.ledger.FindApplied(s.Bank.ReadLedger(t.ledger)).Contains(t.Transaction)
-	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) && !isFound {
+	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) {
 		action, call = "--apply", t.ledger.StartCall(t.Transaction, "", s.GetTime())
 	}
 	result := s.runWithSignals("dr", "conflicts", "resolve", id, action, "--reason", "simulation")

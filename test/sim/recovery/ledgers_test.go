@@ -24,6 +24,8 @@ type ledgerModel struct {
 	mayHavePartial bool
 	// attemptConflicts has the home's part of each transaction across tags with a conflict in the last `dr reconcile apply`.
 	attemptConflicts []unitID
+	// wasListed has the ID of each such conflict that checkListedTransfers has seen in this cluster.
+	wasListed map[string]bool
 	// isRewinding is set while a disaster interrupts a restore or a revert. The ledgers are checked after its repetition.
 	isRewinding bool
 	// hasRewoundLedgers is set by the first restore or revert of all keys.
@@ -193,6 +195,7 @@ func (s *scenario) checkReappliedTransfers(p *promotion, lines []exportLine) {
 	for _, ledger := range s.Bank.ListCheckedLedgers() {
 		applied[ledger] = ledger.FindApplied(s.Bank.CheckLedger("dr reconcile apply", ledger))
 	}
+	s.checkListedTransfers(applied)
 	p.lostTransfers = slices.DeleteFunc(p.lostTransfers, func(t lostTransfer) bool {
 		present, isChecked := applied[t.ledger]
 		isListed := slices.ContainsFunc(lines, func(line exportLine) bool {

@@ -62,7 +62,8 @@ var rareCounts = []string{
 // ledgerCounts must be positive after minCoverageSeedCount seeds with transactions across tags.
 var ledgerCounts = []string{
 	"transfer lost by a promotion", "reconciled transfer", "transfer with a conflict", "rewind of ledgers", "refusal: revert of a part of a ledger",
-	"bank: transaction recovery_token_changed", "revert of one ledger",
+	"bank: transaction recovery_token_changed", "revert of one ledger", "crash with entries in only the secondary site",
+	"cold start without the link",
 }
 
 // seedResult is the output of a child process.

@@ -6,6 +6,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -21,6 +22,8 @@ type outage struct {
 	isDuringSwitchover bool
 	// hasWipedDisk is set if a primary node has lost its disk.
 	hasWipedDisk bool
+	// hasColdStart is set if any shard may have diverged.
+	hasColdStart bool
 	// lostDisk, unless it is nil, is the primary node whose disk the disaster destroys.
 	lostDisk *sim.Process
 	// diverged may be nil.
@@ -38,11 +41,44 @@ func (s *scenario) runOutage() *outage {
 	o := s.startOutage()
 	sim.DrawItem(s.Cluster, []func(){
 		func() {}, o.cutLinkBriefly, o.runInOneSite, o.runInOneSite, o.runInOneSite, o.startCatchUp, o.startCatchUp,
-		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly, o.rejectDivergedAttempt,
+		o.cutSomeNodes, o.replicateUnevenly, o.replicateUnevenly, o.rejectDivergedAttempt, o.crashDuringTransfers, o.crashDuringTransfers,
 	})()
 	s.Bank.RunIntoBurst()
 	o.stopTraffic()
 	return o
+}
+
+// crashDuringTransfers leaves steps of transactions across tags that only the secondary site has stored. The primary site sometimes
+// restarts without the link, and replaces those entries. The accounts are idle until then, because their model has one history.
+func (o *outage) crashDuringTransfers() {
+	if !o.usesLedgers {
+		return
+	}
+	o.stopTraffic()
+	o.waitForCalls()
+	o.startTransfers()
+	o.Bank.StartBurst()
+	o.RunFor(o.DrawDuration(0, 30*time.Millisecond))
+	for _, p := range o.GetSiteNodes(o.primarySite) {
+		p.HungQueues[env.QueueLog] = true
+	}
+	o.RunFor(o.DrawDuration(20*time.Millisecond, 200*time.Millisecond))
+	o.Bank.StopWorkload()
+	for _, p := range o.GetSite(o.primarySite) {
+		p.KillWithHungLog()
+	}
+	if o.counts["crash with entries in only the secondary site"]++; o.DrawChance(0.5) {
+		return
+	}
+	o.RunFor(time.Second)
+	o.healLink, o.hasColdStart = o.Network.CutLink(), true
+	o.RestoreSite(o.primarySite)
+	o.RunFor(3 * time.Second)
+	o.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
+	o.PollUntil("async", time.Minute, func() bool { return o.GetStateID().GetMode() == base.ModeAsync })
+	o.stopTraffic = o.startTraffic()
+	o.RunFor(o.DrawDuration(time.Second, 5*time.Second))
+	o.counts["cold start without the link"]++
 }
 
 func (o *outage) cutLinkBriefly() {

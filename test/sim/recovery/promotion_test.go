@@ -171,7 +171,7 @@ func (s *scenario) promoteAfterOutage(o *outage) {
 		s.Failf("the report has hold_writes=%t, expected %t", p.report.HoldWrites, s.areWritesHeld)
 	}
 	s.checkPromotedLedgers(p, stoppedAt)
-	s.checkPromotion(p, o.diverged, stoppedAt)
+	s.checkPromotion(p, o, stoppedAt)
 	watch.checkReads("a promotion", watch.listValues(nil))
 	s.promotion, p.promotedAt, s.historyStartedAt = p, s.GetTime(), s.GetTime()
 	s.unacceptedPromotions = append(s.unacceptedPromotions, p)
@@ -359,7 +359,8 @@ func findRefusal(result commandResult) error {
 }
 
 // checkPromotion verifies that each account has returned to one of its revisions, and that the report is true.
-func (s *scenario) checkPromotion(p *promotion, diverged *divergedAttempt, stoppedAt time.Duration) {
+func (s *scenario) checkPromotion(p *promotion, o *outage, stoppedAt time.Duration) {
+	diverged := o.diverged
 	states, cuts, expected := s.readAccounts(), map[*account]cut{}, map[*account]state{}
 	for _, a := range s.accounts {
 		var found cut
@@ -381,7 +382,7 @@ func (s *scenario) checkPromotion(p *promotion, diverged *divergedAttempt, stopp
 		for key, version := range states[a].versions {
 			p.unacknowledgedKeys[key] = version != expected[a].versions[key]
 		}
-		if diverged != nil && s.computeShard(diverged.account) == s.computeShard(a) {
+		if o.hasColdStart || diverged != nil && s.computeShard(diverged.account) == s.computeShard(a) {
 			for _, key := range a.listWrittenKeys() { // No disk of the old site shows whether the attempt deleted an absent key.
 				p.unacknowledgedKeys[key] = p.unacknowledgedKeys[key] || states[a].values[key] == ""
 			}

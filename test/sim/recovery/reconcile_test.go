@@ -313,12 +313,8 @@ func (s *scenario) applyUnit(u *unit, reason string, expected map[*account]state
 		s.Failf("one conflict would discard transactions that share no key: %v", u)
 	}
 	permitted, requirement := s.predictConflicts(u, expected)
-	if retry := p.findRetry(u); retry != nil && reason == "" {
+	if p.findRetry(u) != nil && reason == "" {
 		s.counts["transaction passed after its retry"]++
-		// A retry after the deduplication window is another execution, unless the shard still remembers it.
-		if e := u.executions[0]; retry.sentAt > p.promotedAt+deduplicationWindow {
-			getExpectedState(expected, e.account).addIfRepeated(e, s.readAccounts()[e.account])
-		}
 		return
 	}
 	if reason == "" && p.hasRestoredExecution(u, expected) {
@@ -374,14 +370,6 @@ func (p *promotion) hasRestoredExecution(u *unit, expected map[*account]state) b
 		slices.ContainsFunc(e.transaction.executions[:slices.Index(e.transaction.executions, e.execution)], (*execution).isApplied)
 }
 
-// addIfRepeated performs the additions of e if actual has a higher receipt than s.
-func (s state) addIfRepeated(e *lostExecution, actual state) {
-	if receiptKey := e.transaction.receiptKey; actual.values[receiptKey] != s.values[receiptKey] {
-		s.applyExecution(s.evaluateTransaction(e.transaction), 0)
-		s.deadlines[e.execution] = e.deadline // A further retry replays the exported result.
-	}
-}
-
 // reapplyRevert applies the lines of u, which has writes of a finished revert, to expected.
 func (s *scenario) reapplyRevert(u *unit, expected map[*account]state) {
 	for _, a := range s.accounts {
@@ -428,6 +416,13 @@ func (r *reconciliation) reapplyExecution(u *unit, e *lostExecution, next state)
 	return writes
 }
 
+// mayLackPresence reports whether the shard of e may be unable to tell if it has executed that request since p.
+func (s *scenario) mayLackPresence(p *promotion, e *lostExecution) bool {
+	isRewound := len(e.transaction.executions) > 1 && len(p.rewoundPrefixes) > 0
+	mayHaveExpired := s.GetTime() > p.promotedAt+deduplicationWindow
+	return isRewound || p.salvagedShards[e.unit.Shard] || mayHaveExpired && !slices.Contains(s.unacceptedPromotions, p)
+}
+
 // predictConflicts returns the documented reasons that apply to u, and why it must have a conflict, if it must.
 func (s *scenario) predictConflicts(u *unit, expected map[*account]state) (permitted map[string]bool, requirement string) {
 	p, permitted := s.promotion, map[string]bool{}
@@ -466,6 +461,7 @@ func (s *scenario) predictConflicts(u *unit, expected map[*account]state) (permi
 		addReason("request_repeated", string(t.RequestID), len(t.executions) > 1, t.answeredAt > p.promotedAt)
 		addReason("key_changed", "", t.ttl > 0 && len(t.executions) > 1, false) // The retry has put the expiring key, which the model omits.
 		addReason("key_diverged", "", u.isMerged && p.undecidedShards[e.unit.Shard], false)
+		addReason("possibly_applied", "", s.mayLackPresence(p, e), false)
 		addReason("possibly_deleted", "", p.salvagedShards[e.unit.Shard], false)
 		addReason("possibly_rejected", "", p.salvagedShards[e.unit.Shard], false)
 		for _, condition := range t.Conditions {

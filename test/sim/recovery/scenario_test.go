@@ -132,7 +132,7 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.promotion, s.areWritesHeld, s.isClusterLost = nil, false, false
 	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}, isFenced: map[*disk.Memory]bool{}}
 	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
-	s.replicaModel, s.restartsEndAt = makeReplicaModel(), 0
+	s.replicaModel, s.restartsEndAt, s.wasListed = makeReplicaModel(), 0, map[string]bool{}
 	if previous != nil {
 		s.replaceCluster(previous)
 	}
