@@ -7,6 +7,8 @@
 //   - failed-back: the data directories after a promotion and a failback, with a backup chain and both kinds of export.
 //   - interrupted-apply, interrupted-revert: the data directories after that command was killed between two log entries of
 //     one shard. One replica lacks all of the command's entries.
+//   - open-recovery: the data directories and the exports after `dr reconcile apply` has listed a conflict, and was killed
+//     between two transfers.
 //   - held-removal: the data directories after `dr promote --consistent` was killed during the export of a large shard.
 //
 // The tests that run earlier binaries need -released-binaries. To write a fixture again, delete it and run:

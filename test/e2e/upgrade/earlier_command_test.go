@@ -15,7 +15,7 @@ import (
 )
 
 func TestUpgradedNodesRefuseEarlierCommands(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 4)
+	c := startMixedCluster(t, version.V5, 4)
 	require.NoError(t, c.Cluster.TerminateProcesses(c.Context, devcluster.TargetAll))
 	require.NoError(t, c.newRelease.StartProcesses(c.Context, devcluster.TargetAll))
 	c.WaitUntilSettled()
@@ -26,7 +26,7 @@ func TestUpgradedNodesRefuseEarlierCommands(t *testing.T) {
 	requireRefusal := func(arguments ...string) {
 		output, err := makeCommand(c.oldBinaryPath, c.Cluster.GetDirectory(), arguments...).CombinedOutput()
 		require.Error(t, err, "%v: %s", arguments, output)
-		require.Regexp(t, "with the binary of the nodes|unknown method Import", string(output), arguments)
+		require.Regexp(t, "with the binary of the nodes", string(output), arguments)
 	}
 
 	requireRefusal("restore", backupPath, "--overwrite", "--delete-extra-keys")

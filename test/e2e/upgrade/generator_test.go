@@ -159,7 +159,9 @@ func generateFailedBack(t *testing.T, release version.Version) {
 	g.stopAndArchive()
 }
 
-func TestGenerateInterruptedApply(t *testing.T) { runForEachRelease(t, generateInterruptedApply) }
+func TestGenerateInterruptedApply(t *testing.T) {
+	runForReleases(t, version.Negotiated, version.V4, generateInterruptedApply)
+}
 
 func generateInterruptedApply(t *testing.T, release version.Version) {
 	g := startGenerator(t, "interrupted-apply", release, interruptedOptions)

@@ -58,7 +58,7 @@ func requireWholeContents(t *testing.T, f *e2e.Fixture) {
 }
 
 func TestInterruptedApplyCompletes(t *testing.T) {
-	runForEachRelease(t, func(t *testing.T, release version.Version) {
+	runForReleases(t, version.Negotiated, version.V4, func(t *testing.T, release version.Version) {
 		t.Parallel()
 		f := extractCluster(t, getArchivePath("interrupted-apply", release), interruptedOptions)
 		require.NoError(t, f.Cluster.StartProcesses(f.Context, devcluster.TargetAll))

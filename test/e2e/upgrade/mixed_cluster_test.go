@@ -35,8 +35,17 @@ func getReleasedBinary(t *testing.T, release version.Version) string {
 
 // runForEachRelease runs test for each earlier cluster version from 2 on.
 func runForEachRelease(t *testing.T, test func(*testing.T, version.Version)) {
+	runForReleases(t, version.Negotiated, version.Latest-1, test)
+}
+
+// runForEachRollingRelease runs test for each earlier cluster version that upgrades node by node.
+func runForEachRollingRelease(t *testing.T, test func(*testing.T, version.Version)) {
+	runForReleases(t, version.GetSupported().Min, version.Latest-1, test)
+}
+
+func runForReleases(t *testing.T, first, last version.Version, test func(*testing.T, version.Version)) {
 	t.Parallel()
-	for oldVersion := version.Negotiated; oldVersion < version.Latest; oldVersion++ {
+	for oldVersion := first; oldVersion <= last; oldVersion++ {
 		t.Run(fmt.Sprint("version ", oldVersion), func(t *testing.T) { test(t, oldVersion) })
 	}
 }
@@ -155,19 +164,21 @@ func (c *mixedCluster) startBothLoads() (verifyLoads func()) {
 	}
 }
 
+var finalizableNotice = fmt.Sprint("every process supports cluster version ", version.Latest)
+
 func waitForNotice(f *e2e.Fixture, text string) {
 	require.Eventually(f.T, func() bool { return strings.Contains(f.TryCommand("status").Stdout, text) },
 		time.Minute, 100*time.Millisecond, "the status lacks %q", text)
 }
 
 func finalizeUpgrade(f *e2e.Fixture) {
-	waitForNotice(f, "every process supports cluster version 5")
-	require.Contains(f.T, f.RunCommand("upgrade", "finalize"), "raised the cluster version from 4 to 5")
+	waitForNotice(f, finalizableNotice)
+	require.Regexp(f.T, fmt.Sprint("raised the cluster version from . to ", version.Latest), f.RunCommand("upgrade", "finalize"))
 }
 
-// requireLatestVersion finalizes a cluster of version 4. An earlier one must have finalized itself.
+// requireLatestVersion finalizes a cluster that this binary serves. An earlier one must have finalized itself.
 func requireLatestVersion(f *e2e.Fixture, oldVersion version.Version) {
-	if oldVersion == version.V4 {
+	if !version.GetSupported().NeedsFullStop(oldVersion) {
 		finalizeUpgrade(f)
 	}
 	require.EqualValues(f.T, version.Latest, f.WaitForStatus(func(*twinkvv1.Status) bool { return true }).ClusterVersion)

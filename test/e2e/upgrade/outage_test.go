@@ -27,7 +27,7 @@ func (c *mixedCluster) requireUpgradedContents(expected map[string]string) {
 }
 
 func TestPrimaryLossInSyncHalfwayLosesNoWrite(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 4)
+	c := startMixedCluster(t, version.V5, 4)
 	load := c.StartLoad(200)
 	c.restartProcesses(c.newRelease, "west-1", "west-controller-1")
 	c.WaitUntilSettled()
@@ -49,7 +49,7 @@ func TestPrimaryLossInAsyncHalfwayIsReconciled(t *testing.T) {
 	t.Parallel()
 	for name, isConsistent := range map[string]bool{"plain": false, "consistent": true} {
 		t.Run(name, func(t *testing.T) {
-			c := startMixedCluster(t, version.V4, 4)
+			c := startMixedCluster(t, version.V5, 4)
 			load := c.StartLoad(200)
 			c.restartProcesses(c.newRelease, append(westNames, "east-1")...)
 			c.WaitUntilSettled()
@@ -83,7 +83,7 @@ func TestPrimaryLossInAsyncHalfwayIsReconciled(t *testing.T) {
 }
 
 func TestPrimarySiteFinalizesBehindCutLink(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 4)
+	c := startMixedCluster(t, version.V5, 4)
 	c.restartProcesses(c.newRelease, "west-1", "east-1", "east-controller-1", "east-controller-2", "east-controller-3")
 	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
 	c.WaitForMode("async")
@@ -111,7 +111,7 @@ func TestPrimarySiteFinalizesBehindCutLink(t *testing.T) {
 }
 
 func TestRecoveryFollowsFinalizationWithDeadNodes(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 6)
+	c := startMixedCluster(t, version.V5, 6)
 	require.NoError(t, c.Cluster.KillProcesses(c.Context, "east-1", "east-2"))
 	recovery := []string{"dr", "recover", "--dead-nodes=east-1,east-2", "--confirm-nodes-dead=dev"}
 	c.RequireRefusal(1, "`twinkv upgrade finalize`", recovery...)

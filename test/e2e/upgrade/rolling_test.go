@@ -16,7 +16,11 @@ import (
 )
 
 func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 6)
+	runForEachRollingRelease(t, checkLoadedClusterUpgradesNodeByNode)
+}
+
+func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 6)
 	backupPath := t.TempDir()
 	c.runOldCommand("backup", backupPath)
 	oldSnapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -36,7 +40,7 @@ func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
 
 	waitForNotice(c.Fixture, "is unfinished: upgrade east-3; then run `twinkv upgrade finalize`")
 	c.RequireRefusal(1, "upgrade east-3;", "upgrade", "finalize")
-	requireFinalizationRefusals(c, backupPath)
+	requireFinalizationRefusals(c, oldVersion, backupPath)
 	c.restartProcesses(c.newRelease, "east-3")
 	finalizeUpgrade(c.Fixture)
 	writeRound(t, c.Fixture, lastRound)
@@ -56,8 +60,8 @@ func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
 	require.Equal(t, computeContents(1), scanRoundValues(t, connected))
 }
 
-// requireFinalizationRefusals runs each recovery and bulk command, and a multi-tag transaction, on a cluster of version 4.
-func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
+// requireFinalizationRefusals runs each recovery and bulk command, and the features of version 5, before the finalization.
+func requireFinalizationRefusals(c *mixedCluster, oldVersion version.Version, backupPath string) {
 	filePath := filepath.Join(c.t.TempDir(), keyExportName)
 	require.NoError(c.t, os.WriteFile(filePath, []byte(`{"key":"imported","value":"1"}`+"\n"), 0o600))
 	for _, arguments := range [][]string{
@@ -69,18 +73,29 @@ func requireFinalizationRefusals(c *mixedCluster, backupPath string) {
 		{"dr", "readmit", "west-1"},
 		{"dr", "reconcile", "apply", filePath},
 		{"dr", "resume-writes"},
-		{"settings", "set", "--feed-retention=1h"},
 		{"dr", "rejoin"},
 	} {
 		c.RequireRefusal(1, "`twinkv upgrade finalize`", arguments...)
 	}
 	require.NoError(c.t, os.WriteFile(filePath, []byte(`{"writes":[{"key":"{a}","add":-1},{"key":"{b}","add":1}]}`), 0o600))
+	if oldVersion >= version.V5 {
+		c.RunCommand("settings", "set", "--feed-retention=1h")
+		c.RunCommand("txn", filePath)
+		c.RunCommand("delete", "{a}")
+		c.RunCommand("delete", "{b}")
+		return
+	}
+	c.RequireRefusal(1, "`twinkv upgrade finalize`", "settings", "set", "--feed-retention=1h")
 	c.RequireRefusal(2, "below cluster version 5, the keys of a transaction must share a {tag}", "txn", filePath)
 }
 
 // Each shard has a replica of each release in each site, so every kind of transfer runs in both directions.
 func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 4)
+	runForEachRollingRelease(t, checkMixedVersionsCatchUpAndRepair)
+}
+
+func checkMixedVersionsCatchUpAndRepair(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 4)
 	verifyLoads := c.startBothLoads()
 	c.restartProcesses(c.newRelease, "east-1", "west-2", "east-controller-1", "west-controller-1")
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
@@ -111,11 +126,15 @@ func TestMixedVersionsCatchUpAndRepair(t *testing.T) {
 }
 
 func TestEveryProcessReturnsToOldBinary(t *testing.T) {
-	c := startMixedCluster(t, version.V4, 6)
+	runForEachRollingRelease(t, checkEveryProcessReturnsToOldBinary)
+}
+
+func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Version) {
+	c := startMixedCluster(t, oldVersion, 6)
 	verifyLoads := c.startBothLoads()
 	nodeNames, controllerNames := c.listNames(devcluster.RoleStorage), c.listNames(devcluster.RoleController)
 	c.restartProcesses(c.newRelease, slices.Concat(nodeNames, controllerNames)...)
-	waitForNotice(c.Fixture, "every process supports cluster version 5")
+	waitForNotice(c.Fixture, finalizableNotice)
 	snapshot, err := c.ConnectClient().CreateSnapshot(c.Context)
 	require.NoError(t, err)
 	// An outage and a drain in each site add and remove replicas.
