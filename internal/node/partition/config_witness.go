@@ -19,6 +19,7 @@ func (r *replica) holdConfigEntry(message *raft.Message) bool {
 		return false
 	}
 	p, held := r.partition, r.partition.heldAppends
+	p.assertSerial()
 	if held[r] == nil {
 		if !slices.ContainsFunc(message.Entries, func(entry raft.Entry) bool { return entry.Kind == raft.EntryConfig }) {
 			return false

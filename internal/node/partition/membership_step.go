@@ -35,6 +35,7 @@ func (p *Partition) getStepsPerTick() float64 {
 
 // takeStep consumes cost units of this tick's pacing budget, and linkSize bytes of the link, if both are left.
 func (p *Partition) takeStep(cost float64, linkSize int) bool {
+	p.assertSerial()
 	p.stepBudget -= cost
 	return p.stepBudget >= 0 && p.control.reserveStep(p.now, linkSize)
 }
@@ -80,6 +81,9 @@ func (r *replica) reconcileMembership() bool {
 	}
 	if r.hasSettledPlan() {
 		return false
+	}
+	if r.getStripe().output != nil {
+		return true // This visit has changed the plan's inputs. A plan changes shared state, so the next visit is serial.
 	}
 	if l.deferredVersion == p.planVersion && p.stepBudget <= 0 && len(l.writes) == 0 {
 		return true // Planning for every waiting shard in every tick would delay the writes of the others.
@@ -181,10 +185,10 @@ func (r *replica) hasCopiedMember() bool {
 	return slices.ContainsFunc(r.getMembers(), func(m raft.Member) bool { return m.LogOnly && !r.group.IsMemberLogOnly(m) })
 }
 
-// buildView describes the shard to package membership. The result is valid until the next call.
+// buildView describes the shard to package membership. The result is valid until the next call in its stripe.
 func (r *replica) buildView() *membership.View {
 	p, config := r.partition, r.group.GetConfig()
-	view := &p.view
+	view := &r.getStripe().view
 	*view = membership.View{
 		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
 		IsTwoSite: r.group.IsTwoSiteRuleActive(),

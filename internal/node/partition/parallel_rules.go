@@ -18,6 +18,8 @@ func (r *replica) isSteady() bool {
 		return false
 	case r.group.HasPendingConfig() || r.group.GetConfig() != r.config:
 		return false
+	case r.leadership != nil && !r.group.HasCommittedInTerm(): // Its first commit may end a joint configuration.
+		return false
 	case r.leadership == nil:
 		return r.group.GetRole() == raft.RoleFollower
 	default:

@@ -29,7 +29,6 @@ import (
 	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/node/verification"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
-	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -107,7 +106,6 @@ type Partition struct {
 	// Reused buffers of the hot path.
 	inbound  []inboundItem
 	response command.Response
-	view     membership.View
 }
 
 // SetInstant sets the clock reading for the calls that follow.

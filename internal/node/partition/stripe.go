@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
@@ -35,6 +36,8 @@ type stripe struct {
 	prefetchSum uint64
 	// message is the decoded form of the current inboundItem.
 	message raft.Message
+	// view is the result of buildView.
+	view membership.View
 	// The padding keeps the next stripe out of the same pair of cache lines.
 	_ [128]byte
 }

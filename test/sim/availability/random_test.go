@@ -47,3 +47,19 @@ func TestParallelStepsAreIndependent(t *testing.T) {
 		})
 	}
 }
+
+// After a short drop, the leaders of all stripes become protected again in one tick. Run it with -race too.
+func TestParallelStepsAreIndependentAfterLinkDrops(t *testing.T) {
+	t.Parallel()
+	options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 128, UsesGoroutines: true}
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.StartClients(12, 20*time.Millisecond)
+		for duration := 300 * time.Millisecond; duration <= time.Second; duration += 100 * time.Millisecond {
+			c.Schedule(duration, c.Network.CutLink())
+			for deadline := c.GetTime() + duration + time.Second; c.GetTime() < deadline; c.RunFor(50 * time.Millisecond) {
+				require.Zero(t, c.GetSummary().ThirdVoterShardCount, "a site of two nodes has no host for a third voter")
+			}
+		}
+	})
+}
