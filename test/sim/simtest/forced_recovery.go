@@ -31,7 +31,8 @@ func RunPreparedLateNodeTest(t *testing.T, prepareNodes func(*sim.Cluster), scri
 		c.RunFor(time.Second)
 		prepareNodes(c)
 		layout[3].HoldDown()
-		c.RunOperations(time.Second, c.NewPut(0, 1))
+		// A client could try the stopped node first, and other shards would swap their voters during that timeout.
+		require.Equal(t, command.CodeOK, RunAttempt(c, c.NewPut(0, 1)))
 		layout[2].HoldDown()
 		evidence := c.DestroySite(East)
 		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
