@@ -86,6 +86,7 @@ func (t *peerTable) publishPeer(p *peer) {
 		EarliestSuspicion:  p.GetEarliestSuspicion(),
 		RoundTrip:          p.GetRoundTrip(),
 		SyncLatency:        p.GetSyncLatency(),
+		DeliveredAt:        p.GetDeliveredInstant(),
 		HasMTUFault:        p.HasMTUFault(),
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
@@ -138,6 +139,7 @@ func (t *peerTable) updatePeers(now env.Instant) {
 
 // updateHealth recomputes the health of p, and publishes p.
 func (t *peerTable) updateHealth(now env.Instant, p *peer) {
+	p.AcknowledgedAt = t.partition.GetAcknowledgedInstant(p.ID)
 	changed := t.detector.UpdateHealth(now, &p.Peer)
 	if changed&(membership.Reachable|membership.Degraded) != 0 && p.IsNeighbor {
 		health := p.GetHealth()

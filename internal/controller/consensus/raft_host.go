@@ -30,6 +30,9 @@ func (h raftHost) SaveEntries(previous raft.EntryID, entries []raft.Entry) {
 
 func (h raftHost) IsReachable(id base.ReplicaID) bool { return h.replica.isReachable(id) }
 
+// HasBacklog implements raft.Host. The controllers' entries are too few for one.
+func (raftHost) HasBacklog(base.ReplicaID) bool { return false }
+
 func (h raftHost) SendMessage(message *raft.Message) { h.replica.queueMessage(message) }
 
 func (h raftHost) SendMessageAfterSync(message *raft.Message) {

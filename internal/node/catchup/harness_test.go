@@ -92,6 +92,7 @@ type testNode struct {
 type silentRaftHost struct{}
 
 func (silentRaftHost) GetStateID() base.StateID               { return base.InitialStateID }
+func (silentRaftHost) HasBacklog(base.ReplicaID) bool         { return false }
 func (silentRaftHost) IsReachable(base.ReplicaID) bool        { return true }
 func (silentRaftHost) SendMessage(*raft.Message)              {}
 func (silentRaftHost) SendMessageAfterSync(*raft.Message)     {}

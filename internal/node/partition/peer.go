@@ -31,6 +31,8 @@ type PeerState struct {
 	EarliestSuspicion env.Instant
 	// RoundTrip is that of heartbeats, and SyncLatency the duration of the peer's log writes. Both are smoothed.
 	RoundTrip, SyncLatency time.Duration
+	// DeliveredAt is an instant before which no frame of shard messages to the peer is still queued.
+	DeliveredAt env.Instant
 	// HasMTUFault is set while large packets to or from the peer are lost.
 	HasMTUFault bool
 	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
@@ -90,6 +92,11 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 
 // GetSentSize returns the size of all frames of shard messages to a peer.
 func (p *Partition) GetSentSize(id base.NodeID) uint64 { return p.getPeer(id).sentSize }
+
+// GetAcknowledgedInstant returns when a peer last acknowledged entries of any shard, or zero.
+func (p *Partition) GetAcknowledgedInstant(id base.NodeID) env.Instant {
+	return p.getPeer(id).acknowledgedAt
+}
 
 // ForgetPeer handles a peer's restart: it leads nothing, and has lost the messages in flight.
 func (p *Partition) ForgetPeer(id base.NodeID) {

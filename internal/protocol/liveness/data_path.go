@@ -52,8 +52,9 @@ type dataPath struct {
 	startedAt, probedAt env.Instant
 	// pendingSince and paddedSince are the first request and the first padded one since the latest response, or zero.
 	pendingSince, paddedSince env.Instant
-	// roundTrip is that of the latest response.
-	roundTrip time.Duration
+	// roundTrip is that of the latest response, whose request was sent at deliveredAt.
+	roundTrip   time.Duration
+	deliveredAt env.Instant
 	// lateSince is the first of the consecutive ticks at which the delay exceeded timing.LateProbeAfter, or zero.
 	lateSince env.Instant
 	delivery  deliveryMeter
@@ -126,6 +127,7 @@ func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 		p.mtuCheck.isPending, p.mtuCheck.lossCount = false, 0
 	} else if path := &p.dataPath; path.startedAt <= response.sentAt && response.sentAt <= path.probedAt {
 		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
+		path.deliveredAt = response.sentAt
 		path.delivery.observeResponse(now, response.sentAt)
 		if len(response.padding) >= probePaddingSize {
 			path.answeredPaddedAt = response.sentAt
@@ -203,8 +205,8 @@ func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
 }
 
 // checkDataPath records a slow probe of p, and whether that degrades p. A saturated link delays only its busy connections, and
-// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while no response arrives,
-// or with hasNarrowPath.
+// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while neither a response nor an
+// acknowledgment arrives, or with hasNarrowPath.
 func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
 	if d.hasNarrowPath(now, p) {
 		p.dataPathFault.RecordMessage(now)
@@ -217,7 +219,7 @@ func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
 	if d.isOnlyLatePeer(now, p) {
 		timeout = timing.SuspectTimeout + d.getExtension(p)
 	}
-	if p.Site == d.site || p.dataPath.getSilence(now) > timeout {
+	if p.Site == d.site || min(p.dataPath.getSilence(now), now.Sub(p.AcknowledgedAt)) > timeout {
 		p.dataPathFault.RecordMessage(now)
 	}
 }

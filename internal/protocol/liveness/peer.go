@@ -20,6 +20,8 @@ type Peer struct {
 	IsNeighbor bool
 	// Witness is the highest durable position seen from an incarnation of the peer that passed the rollback check.
 	Witness base.Witness
+	// AcknowledgedAt is when the peer last acknowledged entries, which share a connection with the probes.
+	AcknowledgedAt env.Instant
 
 	// heardIncarnation and heardSentAt identify the peer's latest heartbeat, which arrived at heardAt.
 	heardIncarnation base.IncarnationID
@@ -81,6 +83,9 @@ func (p *Peer) GetHealth() membership.Health { return p.health }
 
 // GetRoundTrip returns the smoothed round-trip time of heartbeats.
 func (p *Peer) GetRoundTrip() time.Duration { return p.roundTrip }
+
+// GetDeliveredInstant returns when the latest answered probe was sent, or zero if none since the peer became reachable.
+func (p *Peer) GetDeliveredInstant() env.Instant { return p.dataPath.deliveredAt }
 
 // GetSyncLatency returns the duration of a log write that the peer last reported.
 func (p *Peer) GetSyncLatency() time.Duration { return p.syncLatency }

@@ -16,6 +16,7 @@ const benchmarkGroupCount = 20_000
 type instantHost struct{ messages []Message }
 
 func (h *instantHost) GetStateID() base.StateID              { return base.InitialStateID }
+func (h *instantHost) HasBacklog(base.ReplicaID) bool        { return false }
 func (h *instantHost) IsReachable(base.ReplicaID) bool       { return true }
 func (h *instantHost) SendMessage(message *Message)          { h.messages = append(h.messages, *message) }
 func (h *instantHost) SendMessageAfterSync(message *Message) { h.SendMessage(message) }

@@ -87,6 +87,8 @@ func (c *testCluster) getCommitIndex() base.LogIndex { return base.LogIndex(len(
 
 func (r *testReplica) GetStateID() base.StateID { return r.stateID }
 
+func (r *testReplica) HasBacklog(base.ReplicaID) bool { return false }
+
 func (r *testReplica) IsReachable(id base.ReplicaID) bool {
 	return !r.cluster.getReplica(id).isSuspected
 }

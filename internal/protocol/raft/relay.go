@@ -79,26 +79,38 @@ func (g *Group) repeatUnacknowledged(member *peer) {
 // bypassRelayThrough precedes the compaction of the log through index. If the relay failed afterwards, its learner would
 // have to pull the entries up to there before it could take the vote.
 func (g *Group) bypassRelayThrough(index base.LogIndex) {
-	if l := g.leadership; l != nil && l.relay.learner != nil && l.relay.learner.Match < min(index, l.relay.relayedIndex) {
-		g.resendDirectly()
+	if g.leadership == nil || g.leadership.relay.learner == nil {
+		return
+	}
+	route := &g.leadership.relay
+	learner, through := route.learner, min(index, route.relayedIndex)
+	if learner.Match >= through || learner.State == ProgressCatchUp || !g.log.hasIndex(learner.Match) || !g.host.IsReachable(learner.ID) {
+		return
+	}
+	// A copy of the progress leaves the later entries, which may be a whole backlog, to the relay.
+	direct := *learner
+	for direct.next = direct.Match + 1; direct.next <= through; {
+		count, _ := g.sendAppend(&direct, through)
+		direct.next += base.LogIndex(count)
 	}
 }
 
 // isRelayed reports whether the next entries of member take the relay.
 func (g *Group) isRelayed(member *peer) bool {
 	route := &g.leadership.relay
-	return member == route.learner && !route.isBypassed && route.voter.State != ProgressCatchUp && !route.voter.IsStalled() &&
-		g.host.IsReachable(route.voter.ID)
+	return member == route.learner && !route.isBypassed && route.voter.State != ProgressCatchUp && !route.voter.IsStalled()
 }
 
 // prepareRoute returns the last index that may be sent to member now.
 func (g *Group) prepareRoute(member *peer) base.LogIndex {
 	switch route := &g.leadership.relay; {
 	case member != route.learner:
-	case g.isRelayed(member):
+	case !g.isRelayed(member):
+		g.rewindRelayed()
+	case g.host.IsReachable(route.voter.ID):
 		return max(route.voterIndex, route.voter.Match, member.next-1)
 	default:
-		g.rewindRelayed()
+		return member.next - 1 // The Host ends the route unless it expects the relay to return.
 	}
 	return g.leadership.savedIndex
 }
@@ -120,6 +132,10 @@ func (g *Group) routeAppend(member *peer, message *Message, size int) {
 		learner.next, learner.openWindowSize = lastIndex+1, learner.openWindowSize+size
 		learner.sentCommit, learner.sentRetain = member.sentCommit, member.sentRetain
 		message.Context, route.relayedIndex = uint64(count), lastIndex
+	case member == route.voter && member.State == ProgressProbe && learner.State != ProgressCatchUp &&
+		learner.Match >= message.Index && learner.Match < lastIndex:
+		// A request of its own would wait behind the backlog of an interruption. The learner's response updates its progress.
+		message.Context = uint64(count)
 	}
 }
 
@@ -137,14 +153,14 @@ func (g *Group) canShareMessage(learner *peer) bool {
 }
 
 // retryRelayed is retryMember for a learner that has not acknowledged its relayed entries. It reports whether member is one.
-// While the relay has acknowledged no more than the learner, the entries may be queued on a saturated link.
+// While the relay has a backlog, or has acknowledged no more than the learner, the entries may be queued on a saturated link.
 func (g *Group) retryRelayed(member *peer) bool {
 	route := &g.leadership.relay
 	if member != route.learner || route.relayedIndex <= member.Match || member.State == ProgressCatchUp {
 		return false
 	}
-	isQueued := member.State == ProgressReplicate && route.voter.Match <= member.Match && g.isRelayed(member)
-	if isQueued {
+	isQueued := g.host.HasBacklog(route.voter.ID) || member.State == ProgressReplicate && route.voter.Match <= member.Match
+	if isQueued && g.isRelayed(member) {
 		member.retryCount = 0
 	} else if member.retryCount > 1 {
 		g.resendDirectly()

@@ -355,6 +355,11 @@ func (g *Group) isProbeLarge(member *peer) bool {
 	return size > maxUnpacedBacklogSize && !g.needsCatchUp(member)
 }
 
+// isProbeQueued reports whether the member's unanswered probe may wait in a backlog. The small probes of many shards can be all of it.
+func (g *Group) isProbeQueued(member *peer) bool {
+	return member.isProbeSent && g.host.HasBacklog(member.ID) && !g.needsCatchUp(member)
+}
+
 func (g *Group) retryMember(member *peer) {
 	if !g.isAwaited(member) {
 		return
@@ -372,7 +377,7 @@ func (g *Group) retryMember(member *peer) {
 		}
 	case member.retryCount == 1 && (member.State == ProgressReplicate || member.isProbeSent):
 		// The outstanding message may have been sent just before this call.
-	case member.State == ProgressReplicate && g.log.hasIndex(member.next-1), g.isProbeLarge(member):
+	case member.State == ProgressReplicate && g.log.hasIndex(member.next-1), g.isProbeLarge(member), g.isProbeQueued(member):
 		// The answer to an empty append shows whether entries were lost. It does not repeat them if they are only slow.
 		member.retryCount = 1
 		g.sendAppend(member, member.next-1)

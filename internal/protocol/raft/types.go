@@ -174,6 +174,8 @@ type Host interface {
 	// IsReachable reports node-level liveness. A leader sends nothing to an unreachable member, and a
 	// follower refuses pre-votes while its leader is reachable.
 	IsReachable(id base.ReplicaID) bool
+	// HasBacklog reports whether the messages to a member wait long in a queue, so that a late response is no sign of a loss.
+	HasBacklog(id base.ReplicaID) bool
 	// SendMessage sends a message at once.
 	SendMessage(message *Message)
 	// SendMessageAfterSync sends a message once everything saved so far is durable. The Host passes a

@@ -17,11 +17,15 @@ func NewLargePut(c *sim.Cluster, size int) *sim.Operation {
 }
 
 func NewIncompressiblePut(c *sim.Cluster, size int) *sim.Operation {
+	return NewIncompressibleShardPut(c, 0, size)
+}
+
+func NewIncompressibleShardPut(c *sim.Cluster, shard base.ShardID, size int) *sim.Operation {
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(len(c.Operations)))
-	write := command.Write{Key: fmt.Append(c.GetKey(0, 0), c.GetTime()), Value: make([]byte, size)}
+	write := command.Write{Key: fmt.Append(c.GetKey(shard, 0), c.GetTime()), Value: make([]byte, size)}
 	_, _ = rand.NewChaCha8(seed).Read(write.Value) // It never fails.
-	return c.NewWrite(0, command.Command{Writes: []command.Write{write}})
+	return c.NewWrite(shard, command.Command{Writes: []command.Write{write}})
 }
 
 func RunPuts(c *sim.Cluster, count int) {
