@@ -5,6 +5,7 @@ from __future__ import annotations
 import base64
 import http.client
 import json
+import os
 import queue
 import random
 import ssl
@@ -132,7 +133,8 @@ BatchResult = Item | WriteResult | TwinkvError | None
 
 
 def _convert_to_bytes(data: bytes | str) -> bytes:
-    return data.encode() if isinstance(data, str) else data
+    """Raises a TypeError for any other type, whose text a URL would otherwise carry."""
+    return data.encode() if isinstance(data, str) else bytes(memoryview(data))
 
 
 def _encode_field(name: str, data: bytes | str) -> dict[str, Any]:
@@ -241,11 +243,23 @@ class Transaction:
 def _make_error(details: dict[str, Any], transaction: Transaction | None) -> TwinkvError:
     if transaction is not None and transaction._has_unknown_attempt:
         return OutcomeUnknownError(details | {"outcome": "outcome-unknown", "request_id": transaction.request_id})
-    return (RejectedError if details["code"] in _REJECTION_CODES else TwinkvError)(details | {"outcome": "not-applied"})
+    # A transaction that has taken a new recovery token has no result yet.
+    is_rejected = details["code"] in _REJECTION_CODES and transaction is not None and transaction._requires_token
+    return (RejectedError if is_rejected else TwinkvError)(details | {"outcome": "not-applied"})
+
+
+class _ProcessState:
+    """What a forked process must not inherit: it would read the responses of others, and wait for threads that it lacks."""
+
+    def __init__(self, endpoint_count: int) -> None:
+        self.process_id = os.getpid()
+        self.idle_connections: list[queue.LifoQueue[http.client.HTTPConnection]] = [queue.LifoQueue() for _ in range(endpoint_count)]
+        self.connection_limit = threading.Semaphore(_MAX_CONNECTION_COUNT)
+        self.lock = threading.Lock()
 
 
 class Client:
-    """A thread-safe client. It stays with one of endpoints, which are URLs, until a call to that one fails.
+    """A thread-safe client, which a forked process may go on using. It stays with one of endpoints, which are URLs, until a call to that one fails.
 
     A request is repeated for retry_timeout seconds. call_timeout must exceed the cluster's max_write_stall.
     report_retry takes the error document of each attempt that is repeated after a delay.
@@ -262,9 +276,7 @@ class Client:
         if not 0 <= retry_timeout <= _MAX_RETRY_TIMEOUT_SECONDS:
             raise ValueError(f"retry_timeout={retry_timeout}, expected from 0 to {_MAX_RETRY_TIMEOUT_SECONDS}")
         self._ssl_context, self._retry_timeout, self._call_timeout, self._report_retry = ssl_context, retry_timeout, call_timeout, report_retry
-        self._idle_connections: list[queue.LifoQueue[http.client.HTTPConnection]] = [queue.LifoQueue() for _ in endpoints]
-        self._connection_limit = threading.Semaphore(_MAX_CONNECTION_COUNT)
-        self._lock = threading.Lock()
+        self._process_state = _ProcessState(len(endpoints))
         self._endpoint_index = self._recovery_token = 0
         #: The highest state ID in any response, which is evidence for `twinkv dr fence`.
         self.highest_state_id = 0
@@ -302,7 +314,8 @@ class Client:
         self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False, snapshot: str = "",
     ) -> Iterator[Item]:
         """Yields the keys with prefix in their order, from start on and below end, and reads one page at a time."""
-        query, headers = {"prefix": prefix, "start": start, "end": end, "cursor": ""}, _make_read_headers(require_both_sites, snapshot)
+        query = {"prefix": _convert_to_bytes(prefix), "start": _convert_to_bytes(start), "end": _convert_to_bytes(end), "cursor": ""}
+        headers = _make_read_headers(require_both_sites, snapshot)
         while True:
             page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, headers))[0])
             yield from map(_decode_item, page["items"])
@@ -336,12 +349,16 @@ class Client:
 
         After a failure it continues from the last batch, at the next endpoint.
         """
-        query = {"prefix": prefix, "cursor": cursor, "snapshot": snapshot, "until": until, "include_single_site": "true" * include_single_site}
+        query = {
+            "prefix": _convert_to_bytes(prefix), "cursor": cursor, "snapshot": snapshot, "until": until,
+            "include_single_site": "true" * include_single_site,
+        }
         while True:
             path = "/v1/feed?" + urlencode({name: value for name, value in query.items() if value})
             index, response = self._run_with_retries(lambda: self._open_stream(path))
-            with response:
-                while batch := self._receive_feed_batch(index, response):
+            process_id = os.getpid()
+            with response:  # A forked process opens its own stream.
+                while process_id == os.getpid() and (batch := self._receive_feed_batch(index, response)):
                     query["cursor"], query["snapshot"] = batch.cursor, ""
                     yield batch
                     if batch.snapshot == until:
@@ -460,13 +477,19 @@ class Client:
             time.sleep(random.uniform(delay / 2, delay))
             delay = min(2 * delay, 1)
 
+    def _get_process_state(self) -> _ProcessState:
+        """Compares process IDs, because a server that forks in C runs no hook of os.register_at_fork."""
+        if self._process_state.process_id != os.getpid():
+            self._process_state = _ProcessState(len(self._endpoints))
+        return self._process_state
+
     def _skip_endpoint(self, index: int) -> None:
-        with self._lock:
+        with self._get_process_state().lock:
             if self._endpoint_index == index:
                 self._endpoint_index = (index + 1) % len(self._endpoints)
 
     def _record_response(self, document: dict[str, Any]) -> None:
-        with self._lock:
+        with self._get_process_state().lock:
             self._recovery_token = document.get("recovery_token") or self._recovery_token
             self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
 
@@ -474,7 +497,7 @@ class Client:
         """Sends one POST with body, or one GET without. A retryable failure selects the next endpoint."""
         index = self._endpoint_index
         try:
-            with self._connection_limit:
+            with self._get_process_state().connection_limit:
                 response, content = self._exchange_messages(index, path, body, headers)
         except (OSError, http.client.HTTPException) as error:
             self._close_idle_connections(index)
@@ -501,8 +524,9 @@ class Client:
         return http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
 
     def _exchange_messages(self, index: int, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[http.client.HTTPResponse, bytes]:
+        idle_connections = self._get_process_state().idle_connections[index]
         try:
-            connection = self._idle_connections[index].get_nowait()
+            connection = idle_connections.get_nowait()
         except queue.Empty:
             connection = self._open_connection(index)
         try:
@@ -512,13 +536,13 @@ class Client:
         except BaseException:
             connection.close()
             raise
-        self._idle_connections[index].put(connection)
+        idle_connections.put(connection)
         return response, content
 
     def _close_idle_connections(self, index: int) -> None:
         try:
             while True:
-                self._idle_connections[index].get_nowait().close()
+                self._get_process_state().idle_connections[index].get_nowait().close()
         except queue.Empty:
             pass
 

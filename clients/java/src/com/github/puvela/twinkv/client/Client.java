@@ -397,7 +397,9 @@ public final class Client {
       details.add("request_id", transaction.document.get("request_id"));
       return new TwinkvException.OutcomeUnknown(details);
     }
-    return Transaction.REJECTION_CODES.contains(details.get("code").getAsString()) ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
+    // A transaction that has taken a new recovery token has no result yet.
+    boolean isRejected = Transaction.REJECTION_CODES.contains(details.get("code").getAsString()) && transaction != null && transaction.requiresToken;
+    return isRejected ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
   }
 
   /** Sends one POST with body, or one GET without. A retryable failure selects the next endpoint. */
