@@ -31,8 +31,9 @@ func NewCommands(globals *cmdutil.Globals) []*cobra.Command {
 }
 
 const (
-	maxBackupConcurrency   = 256
-	backupProgressInterval = 2 * time.Second
+	defaultBackupConcurrency = 32
+	maxBackupConcurrency     = 256
+	backupProgressInterval   = 2 * time.Second
 	// backupGCPercent suits a small live heap through which all data passes.
 	backupGCPercent = 300
 )
@@ -48,7 +49,7 @@ type backupAction func(ctx context.Context, paths []string, options backup.Optio
 
 func addBackupFlags(command *cobra.Command) *backupFlags {
 	f := &backupFlags{}
-	command.Flags().IntVar(&f.options.Concurrency, "concurrency", 32, "number of shards in progress")
+	command.Flags().IntVar(&f.options.Concurrency, "concurrency", defaultBackupConcurrency, "number of shards in progress")
 	command.Flags().StringVar(&f.rateLimit, "rate-limit", "0", "bytes of keys and values per second, such as 200MiB; 0 means no limit")
 	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard may stay unavailable")
 	return f
@@ -193,6 +194,9 @@ func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
 				return err
 			}
 			defer previous.Close()
+			if err := previous.CheckFiles(); err != nil {
+				return fmt.Errorf("%w; take a full backup", err)
+			}
 		}
 		summary, err := createBackup(globals, command, paths[0], previous, *create)
 		if err != nil {
@@ -208,6 +212,11 @@ func newBackupCommand(globals *cmdutil.Globals) *cobra.Command {
 func createBackup(
 	globals *cmdutil.Globals, command *cobra.Command, path string, previous *backup.Backup, options backup.CreateOptions,
 ) (*backup.Summary, error) {
+	source, err := connectBackupCluster(globals, command) // It can take long, and a killed command must leave no empty directory.
+	if err != nil {
+		return nil, err
+	}
+	defer source.Client.Close()
 	directory, err := filestore.OpenForWriting(command.Context(), path)
 	if err != nil {
 		return nil, cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
@@ -222,11 +231,6 @@ func createBackup(
 			return nil, fmt.Errorf("%s: the directory is not empty: it holds %q", path, entry.Name)
 		}
 	}
-	source, err := connectBackupCluster(globals, command)
-	if err != nil {
-		return nil, err
-	}
-	defer source.Client.Close()
 	summary, err := backup.Create(command.Context(), source, directory, previous, options)
 	if errors.Is(err, backup.ErrNoSnapshot) {
 		err = fmt.Errorf("%w; %s", err, cmdutil.SecondarySnapshotHint)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,5 +112,5 @@ func addListingRow(t *cmdutil.Table, listing backup.Listing) {
 		kind += ",encrypted"
 	}
 	t.AddRow(listing.Path, listing.State, kind, listing.ClusterID, listing.Generation, formatBackupTime(listing.Summary),
-		listing.KeyCount, humanize.IBytes(uint64(listing.FileSize)), listing.BasePath)
+		listing.KeyCount, humanize.IBytes(uint64(listing.FileSize)), cmp.Or(listing.Error, listing.BasePath))
 }

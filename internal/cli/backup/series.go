@@ -18,7 +18,7 @@ func newBackupRunCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use: "run DIRECTORY", Short: "Add the next full or incremental backup to a directory of chains", Args: cobra.ExactArgs(1),
 		Long: "Run creates DIRECTORY/CHAIN/TIME. It continues the newest chain, unless that is older than --full-interval, lacks\n" +
-			"a backup, or precedes a promotion.",
+			"a backup or a file, or precedes a promotion.",
 	}
 	create := addCreateFlags(command)
 	fullInterval := command.Flags().Duration("full-interval", 24*time.Hour, "age of a chain from which a full backup starts the next")
@@ -52,8 +52,8 @@ func newBackupRunCommand(globals *cmdutil.Globals) *cobra.Command {
 func newBackupPruneCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use: "prune DIRECTORY... --retain DURATION", Short: "Delete the backups that no restore of a recent time needs; needs no cluster",
-		Long: "Prune keeps each cluster's backups from the last one before --retain on, and all that those continue. It also deletes\n" +
-			"unfinished backups without a new file for a day. It prints what it has deleted.",
+		Long: "Prune keeps each cluster's backups from the last one before --retain that it can verify, and all that those continue.\n" +
+			"It also deletes unfinished backups without a new file for a day. It prints what it has deleted.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	retention := command.Flags().Duration("retain", 0, "how far back a restore must stay possible, such as 720h")
@@ -68,7 +68,13 @@ func newBackupPruneCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		expired, err := backup.SelectExpired(ctx, listings, time.Now().Add(-*retention))
+		expired, err := backup.SelectExpired(ctx, listings, time.Now().Add(-*retention), func(listing backup.Listing) error {
+			err := backup.VerifyListing(ctx, listings, listing, backup.Options{Concurrency: defaultBackupConcurrency})
+			if err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %q cannot be restored: %s\n", listing.Path, cmdutil.EscapeControls(err.Error()))
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -141,7 +142,7 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 		Short: "Put the keys of a JSON Lines file",
 		Long: "Put the keys of a JSON Lines file, or of stdin, as export and scan -o json print them. They get new versions.\n" +
 			"A key with a ttl lasts that long from the import, even if its expires_at has passed.\n" +
-			"A regular file is checked completely before the first write. An import is not atomic, and safe to repeat.",
+			"A regular or encrypted file is checked completely before the first write. An import is not atomic, and safe to repeat.",
 		Example: `  echo '{"key": "a", "value": "1"}' | twinkv import`,
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -170,6 +171,17 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 			input = file
 		}
 		return session.runWithClient(func(ctx context.Context, connected *client.Client) error {
+			if len(identities) > 0 && !isRegularFile(input) {
+				buffered := bufio.NewReader(input)
+				if input = buffered; agefile.IsEncrypted(buffered) { // Only its end shows that it is whole.
+					file, err := copyToTemporaryFile(buffered)
+					if err != nil {
+						return fmt.Errorf("store the encrypted input in TMPDIR: %w; nothing was imported", err)
+					}
+					defer file.Close()
+					input = file
+				}
+			}
 			if err := checkRegularFile(command, input, identities); err != nil {
 				return cmdutil.NewUsageError("%w; nothing was imported", err)
 			}
@@ -191,15 +203,35 @@ func newKeyImportCommand(globals *cmdutil.Globals) *cobra.Command {
 	return command
 }
 
+func isRegularFile(input io.Reader) bool {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+// copyToTemporaryFile returns a file without a name, at its start.
+func copyToTemporaryFile(input io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "twinkv-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	if _, err := io.Copy(io.NewOffsetWriter(file, 0), input); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 // checkRegularFile parses the rest of input if that is a regular file, and leaves its offset unchanged.
 func checkRegularFile(command *cobra.Command, input io.Reader, identities agefile.Identities) error {
 	file, isFile := input.(*os.File)
-	if !isFile {
+	if !isFile || !isRegularFile(file) {
 		return nil
-	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return err
 	}
 	offset, err := file.Seek(0, io.SeekCurrent)
 	if err != nil {

@@ -104,13 +104,21 @@ func classifyError(err error) error {
 func (i Identities) NewReader(file io.Reader) io.Reader {
 	return lazyReader(sync.OnceValues(func() (io.Reader, error) {
 		buffered := bufio.NewReader(file)
-		for size := 1; size <= len(magic); size++ { // A shorter line of a plain file must not wait for further input.
-			if start, _ := buffered.Peek(size); string(start) != magic[:size] {
-				return buffered, nil
-			}
+		if !IsEncrypted(buffered) {
+			return buffered, nil
 		}
 		return i.Decrypt(buffered)
 	}))
+}
+
+// IsEncrypted consumes nothing of file.
+func IsEncrypted(file *bufio.Reader) bool {
+	for size := 1; size <= len(magic); size++ { // A shorter line of a plain file must not wait for further input.
+		if start, _ := file.Peek(size); string(start) != magic[:size] {
+			return false
+		}
+	}
+	return true
 }
 
 type lazyReader func() (io.Reader, error)

@@ -68,7 +68,7 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 		}
 		return whole.getNewest().Shards[shard].Totals, nil
 	})
-	return &whole.getNewest().Summary, cmp.Or(err, cmp.Or(partialErrors...), checkPartialRewinds(whole.getNewest().PartialRewinds, whole.snapshot.Epoch, nil))
+	return &whole.getNewest().Summary, cmp.Or(err, cmp.Or(partialErrors...), whole.getNewest().checkWholeSnapshot(whole.snapshot.Epoch))
 }
 
 // iterateItems yields the items of a shard, and then an error if its file differs from the manifest.
@@ -93,7 +93,7 @@ func (b *Backup) iterateFile(shard int, readFile func(shardFile, func(*adminpb.I
 // useFile calls use if shard has a file. Any error that the key or the storage does not explain means ErrDamaged.
 func (b *Backup) useFile(shard int, use func(shardFile) error) error {
 	file := shardFile{b.directory, makeShardFileName(shard, b.IsEncrypted), b.Shards[shard], b.IsEncrypted, b.identities}
-	if file.expected.KeyCount == 0 && file.expected.RequestCount == 0 {
+	if !file.expected.hasFile() {
 		return nil
 	}
 	switch err := use(file); {
@@ -106,7 +106,8 @@ func (b *Backup) useFile(shard int, use func(shardFile) error) error {
 	}
 }
 
-// VerifyChecksums is the part of Verify that needs no identity: backups form a chain, and each file has its checksum.
+// VerifyChecksums is the part of Verify that needs no identity: backups form a chain, each file has its checksum, and the
+// manifest shows no split change.
 func VerifyChecksums(ctx context.Context, backups []*Backup, options Options) (*Summary, error) {
 	whole, err := makeChain(backups)
 	if err != nil {
@@ -121,7 +122,7 @@ func VerifyChecksums(ctx context.Context, backups []*Backup, options Options) (*
 		}
 		return newest.Shards[shard].Totals, nil
 	})
-	return &newest.Summary, err
+	return &newest.Summary, cmp.Or(err, newest.checkWholeSnapshot(whole.snapshot.Epoch))
 }
 
 // checkSuccessor fails unless an incremental backup of next's cluster and generation can continue b.

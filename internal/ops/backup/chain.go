@@ -28,9 +28,9 @@ type chain struct {
 
 // makeChain orders backups, of which there is at least one, and selects their newest snapshot.
 func makeChain(backups []*Backup) (*chain, error) {
-	c := &chain{backups: slices.SortedStableFunc(slices.Values(backups), func(a, b *Backup) int {
+	c := &chain{backups: omitBranches(slices.SortedStableFunc(slices.Values(backups), func(a, b *Backup) int {
 		return cmp.Compare(a.getSnapshot().Epoch, b.getSnapshot().Epoch)
-	})}
+	}))}
 	for index, next := range c.backups[1:] {
 		previous := c.backups[index]
 		if err := previous.checkSuccessor(&next.Summary); err != nil {
@@ -51,6 +51,25 @@ func makeChain(backups []*Backup) (*chain, error) {
 	}
 	c.snapshot = c.getNewest().getSnapshot()
 	return c, nil
+}
+
+// omitBranches drops the incremental backups that continue one of sorted, and that the last does not need. Two overlapping
+// runs continue the same backup, and the later snapshot covers the times of both.
+func omitBranches(sorted []*Backup) (kept []*Backup) {
+	neededSnapshot := sorted[len(sorted)-1].Snapshot
+	for index, backup := range slices.Backward(sorted) {
+		hasBase := slices.ContainsFunc(sorted[:index], func(earlier *Backup) bool {
+			return backup.BaseSnapshot != "" && earlier.Snapshot == backup.BaseSnapshot
+		})
+		if backup.Snapshot == neededSnapshot {
+			neededSnapshot = backup.BaseSnapshot
+		} else if hasBase {
+			continue
+		}
+		kept = append(kept, backup)
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 func (c *chain) getNewest() *Backup { return c.backups[len(c.backups)-1] }

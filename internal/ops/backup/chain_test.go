@@ -161,18 +161,25 @@ func TestBrokenChainsAreRefused(t *testing.T) {
 	otherCluster.ClusterID, otherGeneration.Generation = "other", 2
 	firstFormat := &Backup{manifest: &manifest{Summary: Summary{FormatVersion: 1, ShardCount: 1}}}
 	for name, backups := range map[string][]*Backup{
-		"no full backup":   {second, third},
-		"missing link":     {full, third},
-		"duplicate":        {full, second, second},
-		"branch":           {full, second, writeLayer(t, 1, 3, revisions)},
-		"two full backups": {full, writeLayer(t, 0, 2, &adminpb.CopySummary{})},
-		"other cluster":    {full, otherCluster},
-		"other generation": {full, otherGeneration},
-		"format version 1": {firstFormat, firstFormat},
+		"no full backup":        {second, third},
+		"missing link":          {full, third},
+		"branch without a base": {full, second, writeLayer(t, 3, 4, revisions), writeLayer(t, 2, 5, revisions)},
+		"two full backups":      {full, writeLayer(t, 0, 2, &adminpb.CopySummary{})},
+		"other cluster":         {full, otherCluster},
+		"other generation":      {full, otherGeneration},
+		"format version 1":      {firstFormat, firstFormat},
 	} {
 		_, err := makeChain(backups)
 		require.ErrorIs(t, err, ErrBrokenChain, name)
 	}
+}
+
+func TestChainFollowsNewestBranch(t *testing.T) {
+	revisions := &adminpb.CopySummary{Content: contentRevisions}
+	full, third, fifth := writeLayer(t, 0, 1, &adminpb.CopySummary{}), writeLayer(t, 1, 3, revisions), writeLayer(t, 3, 5, revisions)
+	selected, err := makeChain([]*Backup{fifth, writeLayer(t, 1, 2, revisions), full, writeLayer(t, 2, 4, revisions), third, third})
+	require.NoError(t, err)
+	require.Equal(t, []*Backup{full, third, fifth}, selected.backups)
 }
 
 func TestUnchangedKeyMustBeInTheBase(t *testing.T) {

@@ -49,10 +49,12 @@ type creator struct {
 	primaryShardCount atomic.Int64
 	multiTagUsage     multiTagUsage
 	rewinds           rewindHistory
+	// isFinished is set once the manifest exists.
+	isFinished bool
 }
 
 // Create copies a new snapshot of the cluster into directory, which must be empty. If previous is not nil, it copies
-// only the changes since that backup. If the copy fails, it leaves directory empty.
+// only the changes since that backup. If the copy fails, it leaves directory empty, or in object storage possibly unfinished.
 func Create(ctx context.Context, source Cluster, directory filestore.Directory, previous *Backup, options CreateOptions) (*Summary, error) {
 	if names, err := directory.ListFiles(); err != nil {
 		return nil, err
@@ -63,35 +65,47 @@ func Create(ctx context.Context, source Cluster, directory filestore.Directory, 
 	if previous != nil && previous.IsEncrypted && !m.IsEncrypted {
 		return nil, fmt.Errorf("%s is encrypted, so a backup that continues it needs --encrypt-to", previous.path)
 	}
-	nodes, err := newNodeCaller(ctx, source, options.Options)
-	if err != nil {
+	if err := claimDirectory(directory); err != nil {
 		return nil, err
 	}
-	defer nodes.closeConnections()
-	current := nodes.getTopology()
-	m.ClusterID, m.Generation = formatClusterID(current.ClusterID), uint32(current.Generation)
-	m.ShardCount, m.Shards = len(current.Layouts), make([]shardEntry, len(current.Layouts))
-	if previous != nil {
-		if err := previous.checkSuccessor(&m.Summary); err != nil {
-			return nil, fmt.Errorf("%w; take a full backup", err)
-		}
-	}
-	if given := options.Snapshot; !given.IsZero() && (given.Cluster != current.ClusterID || given.Generation != current.Generation) {
-		return nil, fmt.Errorf("snapshot=%s is not of cluster=%s in generation=%d", given, m.ClusterID, m.Generation)
-	}
-	nodes.isAuditOptional = !options.Snapshot.IsZero()
 	c := &creator{
-		directory: directory, recipients: options.Recipients, previous: previous, manifest: m, nodes: nodes,
+		directory: directory, recipients: options.Recipients, previous: previous, manifest: m,
 		limiter: options.makeLimiter(), isUnthrottled: options.Unthrottled, snapshot: options.Snapshot,
 	}
-	return &m.Summary, nodes.runAudited(ctx, backupActions, m.formatName(), func() (Totals, error) {
-		if err := claimDirectory(directory); err != nil {
+	err := c.runAuditedCopy(ctx, source, options.Options)
+	if c.isFinished {
+		return &m.Summary, err
+	}
+	// An upload that has failed or was canceled can still create its file, which the marker must then explain.
+	if filestore.IsObjectPath(directory.GetPath()) && (ctx.Err() != nil || errors.Is(err, filestore.ErrUnavailable)) {
+		return nil, errors.Join(err, removeContent(directory))
+	}
+	return nil, errors.Join(err, removeFiles(directory))
+}
+
+func (c *creator) runAuditedCopy(ctx context.Context, source Cluster, options Options) (err error) {
+	if c.nodes, err = newNodeCaller(ctx, source, options); err != nil {
+		return err
+	}
+	defer c.nodes.closeConnections()
+	m, current := c.manifest, c.nodes.getTopology()
+	m.ClusterID, m.Generation = formatClusterID(current.ClusterID), uint32(current.Generation)
+	m.ShardCount, m.Shards = len(current.Layouts), make([]shardEntry, len(current.Layouts))
+	if c.previous != nil {
+		if err := c.previous.checkSuccessor(&m.Summary); err != nil {
+			return fmt.Errorf("%w; take a full backup", err)
+		}
+	}
+	if given := c.snapshot; !given.IsZero() && (given.Cluster != current.ClusterID || given.Generation != current.Generation) {
+		return fmt.Errorf("snapshot=%s is not of cluster=%s in generation=%d", given, m.ClusterID, m.Generation)
+	}
+	c.nodes.isAuditOptional = !c.snapshot.IsZero()
+	return c.nodes.runAudited(ctx, backupActions, m.formatName(), func() (Totals, error) {
+		if err := c.writeFiles(ctx); err != nil {
 			return Totals{}, err
 		}
-		if err := c.writeFiles(ctx); err != nil {
-			return Totals{}, errors.Join(err, removeFiles(directory))
-		}
-		return m.Totals, directory.RemoveFiles(unfinishedName)
+		c.isFinished = true
+		return m.Totals, c.directory.RemoveFiles(unfinishedName)
 	})
 }
 
@@ -126,6 +140,14 @@ func (c *creator) writeFiles(ctx context.Context) error {
 // removeFiles deletes a backup that has the file unfinishedName. The manifest goes first and that file last, so an interrupted
 // call leaves an unfinished backup.
 func removeFiles(directory filestore.Directory) error {
+	if err := removeContent(directory); err != nil {
+		return err
+	}
+	return directory.RemoveFiles(unfinishedName)
+}
+
+// removeContent is removeFiles without its last step.
+func removeContent(directory filestore.Directory) error {
 	if err := directory.RemoveFiles(manifestName); err != nil {
 		return err
 	}
@@ -136,10 +158,7 @@ func removeFiles(directory filestore.Directory) error {
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == unfinishedName || !isBackupFileName(name) && name != restoreRecordName
 	})
-	if err := directory.RemoveFiles(names...); err != nil {
-		return err
-	}
-	return directory.RemoveFiles(unfinishedName)
+	return directory.RemoveFiles(names...)
 }
 
 func (c *creator) copySnapshot(ctx context.Context) (err error) {

@@ -31,24 +31,31 @@ func CloseAll(backups []*Backup) {
 	}
 }
 
-// State says what the manifests tell about a backup. Only Verify reads its other files.
+// State says what the manifests and the names of the files tell about a backup. Only Verify reads its other files.
 type State string
 
 // The states of a Listing.
 const (
-	// StateComplete is a full backup, or an incremental one whose earlier backups are all listed.
-	StateComplete    State = "complete"
+	// StateComplete is a restorable full backup, or a restorable incremental one whose earlier backups are all listed.
+	StateComplete State = "complete"
+	// StatePartial is StateComplete, except that its snapshot has only part of a change. A later backup may continue it.
+	StatePartial     State = "partial"
 	StateMissingBase State = "missing-base"
+	// StateDamaged is a backup that lacks a file.
+	StateDamaged State = "damaged"
 	// StateUnfinished is a backup that is running, or was killed.
 	StateUnfinished State = "unfinished"
 	StateUnreadable State = "unreadable"
 )
 
+// isIntact reports whether the backup and its bases have all their files.
+func (s State) isIntact() bool { return s == StateComplete || s == StatePartial }
+
 // Listing describes one directory.
 type Listing struct {
 	Path  string `json:"path"`
 	State State  `json:"state"`
-	// Error is the cause of StateUnreadable.
+	// Error is the cause of StatePartial, StateDamaged and StateUnreadable.
 	Error string `json:"error,omitempty"`
 	// BasePath is that of the listed backup that an incremental one continues.
 	BasePath string `json:"base_path,omitempty"`
@@ -80,6 +87,9 @@ func List(ctx context.Context, roots []string, maxDepth int) ([]Listing, error) 
 			}
 			if listing.BaseSnapshot == "" || listing.BasePath != "" {
 				listing.State, completePaths[listing.Snapshot], hasChanged = StateComplete, listing.Path, true
+				if listing.Error != "" {
+					listing.State = StatePartial
+				}
 			}
 		}
 	}
@@ -118,7 +128,7 @@ func collectListings(ctx context.Context, listings *[]Listing, path string, maxD
 	return cmp.Or(err, ctx.Err())
 }
 
-// describeBackup returns StateMissingBase for every valid manifest.
+// describeBackup returns StateMissingBase for every backup with its files, and the Error of StatePartial.
 func describeBackup(ctx context.Context, path string) Listing {
 	backup, err := OpenPath(ctx, path, nil)
 	if errors.Is(err, ErrUnfinished) {
@@ -127,7 +137,15 @@ func describeBackup(ctx context.Context, path string) Listing {
 		return Listing{Path: path, State: StateUnreadable, Error: err.Error()}
 	}
 	defer backup.Close()
-	return Listing{Path: path, State: StateMissingBase, Summary: new(backup.Summary)}
+	listing := Listing{Path: path, State: StateMissingBase, Summary: new(backup.Summary)}
+	if err := backup.CheckFiles(); errors.Is(err, ErrDamaged) {
+		listing.State, listing.Error = StateDamaged, err.Error()
+	} else if err != nil {
+		return Listing{Path: path, State: StateUnreadable, Error: err.Error()}
+	} else if err := backup.checkWholeSnapshot(backup.getSnapshot().Epoch); err != nil {
+		listing.Error = err.Error()
+	}
+	return listing
 }
 
 // FindBasePaths returns the earlier backups that an incremental backup needs, from the directories beside it.
@@ -137,7 +155,7 @@ func (b *Backup) FindBasePaths(ctx context.Context) (paths []string, err error) 
 	}
 	listings, err := List(ctx, []string{filestore.JoinPath(b.path, "..")}, 1)
 	for snapshot := b.BaseSnapshot; snapshot != "" && err == nil && len(paths) <= len(listings); {
-		index := slices.IndexFunc(listings, func(listing Listing) bool { return listing.State == StateComplete && listing.Snapshot == snapshot })
+		index := slices.IndexFunc(listings, func(listing Listing) bool { return listing.State.isIntact() && listing.Snapshot == snapshot })
 		if index < 0 {
 			return nil, fmt.Errorf("%w: %s is incremental, and no complete chain up to snapshot=%s is beside it",
 				ErrBrokenChain, b.path, snapshot)

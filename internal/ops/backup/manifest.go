@@ -39,7 +39,7 @@ const (
 // ErrDamaged reports a backup that is incomplete, or differs from its checksums.
 var ErrDamaged = errors.New("backup is incomplete or damaged")
 
-// ErrUnfinished reports a directory in which no backup has ever finished.
+// ErrUnfinished reports the directory of a backup that is running, or was killed.
 var ErrUnfinished = errors.New("the backup has not finished")
 
 // Summary describes a backup.
@@ -186,15 +186,23 @@ func writeManifest(directory filestore.Directory, m *manifest) (err error) {
 	return directory.CommitFile(manifestName, append(data, '\n'))
 }
 
+func explainMissingManifest(directory filestore.Directory) error {
+	switch names, err := directory.ListFiles(); {
+	case err != nil:
+		return err
+	case slices.Contains(names, unfinishedName):
+		return ErrUnfinished
+	case slices.ContainsFunc(names, isBackupFileName):
+		return fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
+	default:
+		return fmt.Errorf("no backup is at this path (for the backups below it, write PATH/*): %w", fs.ErrNotExist)
+	}
+}
+
 func readManifest(directory filestore.Directory) (*manifest, error) {
 	data, err := filestore.ReadFile(directory, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		if names, err := directory.ListFiles(); errors.Is(err, filestore.ErrUnavailable) {
-			return nil, err
-		} else if err == nil && (len(names) == 0 || slices.Contains(names, unfinishedName)) {
-			return nil, ErrUnfinished
-		}
-		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, manifestName)
+		return nil, explainMissingManifest(directory)
 	} else if err != nil {
 		return nil, err
 	}

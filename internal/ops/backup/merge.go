@@ -149,9 +149,8 @@ func (c *chain) listRequests(shard int) (records []command.RequestRecord, err er
 // checkRewinds fails if the snapshot was taken in the middle of a restore or a revert of keys with prefix.
 // It also fails between the parts of a reapplied transaction.
 func (c *chain) checkRewinds(shard int, prefix []byte) error {
-	entry := c.getNewest().Shards[shard]
-	if !c.snapshot.IsZero() && entry.FirstPartialEpoch <= c.snapshot.Epoch && c.snapshot.Epoch <= entry.LastPartialEpoch {
-		return fmt.Errorf("%w: the snapshot has an unfinished `dr reconcile apply` in shard=%d", ErrPartialTransactions, shard)
+	if err := c.getNewest().checkWholeReapplications(shard, c.snapshot.Epoch); err != nil {
+		return err
 	}
 	records, err := c.listRequests(shard)
 	if rewind := command.CollectRewinds(records).FindUnfinished(prefix); rewind != nil {

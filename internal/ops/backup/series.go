@@ -60,7 +60,7 @@ func (s Series) findCurrentChain(ctx context.Context, now time.Time) (path strin
 func openSuccessorBase(ctx context.Context, chainPath string, source Cluster) (*Backup, error) {
 	listings, err := List(ctx, []string{chainPath}, 1)
 	listings = slices.DeleteFunc(listings, func(listing Listing) bool { return listing.State == StateUnfinished })
-	if err != nil || len(listings) == 0 || slices.ContainsFunc(listings, func(listing Listing) bool { return listing.State != StateComplete }) {
+	if err != nil || len(listings) == 0 || slices.ContainsFunc(listings, func(listing Listing) bool { return !listing.State.isIntact() }) {
 		return nil, err
 	}
 	newest := slices.MaxFunc(listings, func(a, b Listing) int { return cmp.Compare(a.getEpoch(), b.getEpoch()) })

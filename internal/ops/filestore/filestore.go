@@ -1,5 +1,5 @@
 // Package filestore gives backups one interface to local directories and to S3-compatible object storage. A path of the form
-// s3://BUCKET/PATH names the objects below PATH, and any other names a local directory.
+// s3://BUCKET/PATH names the objects below PATH, one with another scheme is refused, and any other names a local directory.
 //
 // Guarantees:
 //   - A file that Directory.CommitFile has written is complete, and so is each file whose WriteFile had returned before.
@@ -11,10 +11,12 @@ package filestore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -54,6 +56,17 @@ const objectScheme = "s3://"
 
 // IsObjectPath reports whether location is in object storage.
 func IsObjectPath(location string) bool { return strings.HasPrefix(location, objectScheme) }
+
+// schemePattern also matches a URL that filepath.Clean has shortened, and a mistyped objectScheme.
+var schemePattern = regexp.MustCompile(`^(?i:[a-z][a-z0-9+.-]*:/|s3:)`)
+
+// checkLocalPath keeps a copy that is meant for another machine out of a local directory.
+func checkLocalPath(location string) error {
+	if schemePattern.MatchString(location) {
+		return fmt.Errorf("path=%.200q has an unsupported scheme, expected %sBUCKET/PATH or a local directory", location, objectScheme)
+	}
+	return nil
+}
 
 // JoinPath is filepath.Join for both kinds of paths.
 func JoinPath(location, name string) string {

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,9 @@ type localDirectory struct {
 func WrapLocal(path string, files disk.FS) Directory { return &localDirectory{FS: files, path: path} }
 
 func openLocalForReading(path string) (Directory, error) {
+	if err := checkLocalPath(path); err != nil {
+		return nil, err
+	}
 	files, err := disk.OpenDirectoryReadOnly(path)
 	if err != nil {
 		return nil, err
@@ -37,6 +41,9 @@ func openLocalForReading(path string) (Directory, error) {
 }
 
 func openLocalForWriting(path string) (Directory, error) {
+	if err := checkLocalPath(path); err != nil {
+		return nil, err
+	}
 	_, statError := os.Stat(path)
 	files, err := disk.OpenBufferedDirectory(path)
 	if err != nil {
@@ -140,7 +147,7 @@ func (d *localDirectory) RemoveFiles(names ...string) error {
 func iterateLocalEntries(path string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		entries, err := os.ReadDir(path)
-		if err != nil {
+		if err = cmp.Or(checkLocalPath(path), err); err != nil {
 			yield(Entry{}, err)
 			return
 		}

@@ -295,9 +295,14 @@ func TestEncryptedExportImports(t *testing.T) {
 	require.Equal(t, expected, f.readKeys())
 
 	f.deleteKeys()
-	piped := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), "import", f.decrypt, "--config", f.Cluster.GetClientConfigPath())
-	piped.Stdin = strings.NewReader(export)
-	require.NoError(t, piped.Run())
+	importFromPipe := func(input string) error {
+		piped := exec.CommandContext(f.Context, f.Cluster.GetBinaryPath(), "import", f.decrypt, "--config", f.Cluster.GetClientConfigPath())
+		piped.Stdin = strings.NewReader(input)
+		return piped.Run()
+	}
+	require.ErrorContains(t, importFromPipe(export[:len(export)-1]), "exit status 2")
+	require.Empty(t, f.readKeys())
+	require.NoError(t, importFromPipe(export))
 	require.Equal(t, expected, f.readKeys())
 }
 
