@@ -334,6 +334,9 @@ func selectCommands(queues []*Queue) (commands []*failoverpb.ShardCommand, owner
 	for _, queue := range queues {
 		for index := len(queue.Results); index < len(queue.Commands) && !queue.isStopped; index++ {
 			next, nextSize := queue.makeCommand(index)
+			if index > len(queue.Results) && command.GetJobOperation(next.Data).MayLock() {
+				break // A lock may refuse an earlier command, and a job keeps its result when it is repeated.
+			}
 			size += nextSize
 			if len(commands) == maxReapplyCount || len(commands) > 0 && size > maxReapplySize {
 				return commands, owners

@@ -316,11 +316,13 @@ func (t *applyTask) runOperations(beforeStep func()) error {
 				results = t.results[start:]
 			}
 			batchSize += operation.size + 1
-			err = batch.ApplyInParts(operation.shard, operation.entries, results, maxApplyBatchSize)
+			var count int
+			count, err = batch.ApplyInParts(operation.shard, operation.entries, results, maxApplyBatchSize)
 			if errors.Is(err, kv.ErrCorrupt) {
 				operation.isRefused, t.hasRefusal, err = true, true, nil
-			} else if operation.hasWaiters {
-				t.applied = append(t.applied, appliedEntries{operation.replica, operation.shard, operation.entries, results})
+			}
+			if operation.hasWaiters { // Only the refused entries are applied again.
+				t.applied = append(t.applied, appliedEntries{operation.replica, operation.shard, operation.entries[:count], results})
 			}
 		case operation.update != nil:
 			batchSize += max(operation.size, updateSizeEstimate)

@@ -17,7 +17,7 @@ type reapplyResponder struct {
 }
 
 // ReapplyCommands implements that method of participant.Host. A log commits a prefix of the commands that it receives in
-// one term, so a shard never processes a command without the earlier ones.
+// one term, so a shard processes the commands in order. A lock can refuse one and none of its successors.
 func (p *Partition) ReapplyCommands(commands []*failoverpb.ShardCommand, done func(*failoverpb.ReapplyResult)) {
 	result := &failoverpb.ReapplyResult{Results: make([]*failoverpb.CommandResult, len(commands))}
 	for r := range p.iterateReplicas {

@@ -130,18 +130,19 @@ func (b *Batch) discardContents(handle *shardHandle) {
 
 // ApplyInParts is Apply, except that it commits between two entries whenever the changes exceed maxSize bytes. The size
 // of entries does not bound them, because the history copies each replaced value that is still in the write buffer.
-func (b *Batch) ApplyInParts(shard base.ShardID, entries []raft.Entry, results []command.Result, maxSize int) error {
+// After an error, the first appliedCount entries remain applied.
+func (b *Batch) ApplyInParts(shard base.ShardID, entries []raft.Entry, results []command.Result, maxSize int) (appliedCount int, _ error) {
 	for index := range entries {
 		if b.writes.GetSize() > maxSize {
 			if err := b.Commit(); err != nil {
-				return err
+				return index, err
 			}
 		}
 		if err := b.Apply(shard, entries[index:index+1], results[min(index, len(results)):]); err != nil {
-			return err
+			return index, err
 		}
 	}
-	return nil
+	return len(entries), nil
 }
 
 // Commit makes the changes visible atomically. They are durable after the next Store.Flush.

@@ -21,7 +21,9 @@ func TestSmallWritesOverLargeValuesKeepBatchBounded(t *testing.T) {
 		smallPuts[index].Epoch = 1
 	}
 	batch, results := buildStore(t, newTestEngine(), Options{}, 0, largePuts).NewBatch(), make([]command.Result, keyCount)
-	require.NoError(t, batch.ApplyInParts(0, smallPuts, results, 2*valueSize))
+	appliedCount, err := batch.ApplyInParts(0, smallPuts, results, 2*valueSize)
+	require.NoError(t, err)
+	require.Len(t, smallPuts, appliedCount)
 	require.Less(t, batch.writes.GetSize(), 3*valueSize)
 	for index, result := range results {
 		require.Equal(t, base.ComputeVersion(1, smallPuts[index].Index), result.Version)

@@ -49,6 +49,15 @@ func TestDamagedReplicaIsRepaired(t *testing.T) {
 		require.Equal(t, command.StatusConditionFailed, insert.Response.Result.Status)
 		simtest.WaitForRepairs(c, 1, layout[0])
 	})
+	runStorageTest(t, "the entry before the refused one is answered", func(t *testing.T, c *sim.Cluster, layout simtest.ShardLayout) {
+		leader, key := layout[0], c.GetKey(0, 1)
+		leader.DamageValue(0, 1)
+		put := c.SubmitAttempt(leader, c.NewPut(0, 2))
+		c.SubmitAttempt(leader, c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key}}}))
+		c.WaitUntil("the response", time.Second, func() bool { return put.Response != nil })
+		require.Equal(t, command.CodeOK, put.Response.Code)
+		simtest.WaitForRepairs(c, 1, leader)
+	})
 	runStorageTest(t, "different shards of both partners in async", func(_ *testing.T, c *sim.Cluster, layout simtest.ShardLayout) {
 		defer simtest.CutLinkUntilAsync(c)()
 		c.FindLeader(0).DamageValue(0, 1)

@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -25,8 +23,6 @@ type drill struct {
 	*simtest.ReconciledShard
 	workload      *workload
 	isPartialKept bool
-	// onApplyError, if set, takes the error of a first apply, which is then repeated.
-	onApplyError func(error)
 }
 
 func (d *drill) runWorkload(maxDuration time.Duration) {
@@ -114,13 +110,7 @@ func (d *drill) applyExports(lostSite base.SiteID, removals sim.RemovalRecorder)
 		d.Schedule(d.DrawDuration(0, 2*time.Millisecond), func() { d.RequestSnapshot(func(base.Snapshot) {}) })
 		return false
 	}
-	export := append(file.Bytes(), dropped...)
-	_, err := d.TryApply(export, false)
-	if err != nil && d.onApplyError != nil {
-		d.onApplyError(err)
-		_, err = d.TryApply(export, false)
-	}
-	if err != nil {
+	if _, err := d.TryApply(append(file.Bytes(), dropped...), false); err != nil {
 		d.Failf("apply: %v", err)
 	}
 }
@@ -148,14 +138,4 @@ func TestRandomDrillsKeepFeedExact(t *testing.T) {
 	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
 		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c)}).runSteps()
 	}, drawDrillOptions)
-}
-
-// No directed schedule is known, so a change of the random stream can hide this bug.
-func TestKnownIssueApplyStopsWithoutRecovery(t *testing.T) {
-	t.Parallel()
-	var applyErr error
-	simtest.RunScenario(t, drawDrillOptions(99000870), func(c *sim.Cluster) {
-		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c), onApplyError: func(err error) { applyErr = err }}).runSteps()
-	})
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, applyErr) })
 }
