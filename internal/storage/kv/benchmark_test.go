@@ -12,6 +12,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -32,7 +33,7 @@ func getProcessUsage(b *testing.B) (cpuTime time.Duration, writtenSize int64) {
 
 // BenchmarkApply includes flushes and compactions in its CPU time. Run it with -benchtime=1500000x.
 func BenchmarkApply(b *testing.B) {
-	for _, workload := range []string{"insert", "insert-random", "reference", "overwrite", "overwrite-uniform", "insert-if-absent"} {
+	for _, workload := range []string{"insert", "insert-random", "reference", "overwrite", "overwrite-uniform", "insert-if-absent", "insert-pair"} {
 		b.Run(workload, func(b *testing.B) { runApplyBenchmark(b, workload) })
 	}
 }
@@ -41,6 +42,7 @@ func runApplyBenchmark(b *testing.B, workload string) {
 	database := openFileEngine(b, b.TempDir(), 34<<20)
 	store, err := Open(database, Options{})
 	require.NoError(b, err)
+	store.RaiseVersion(version.Latest)
 	batch, indexes := store.NewBatch(), make([]base.LogIndex, benchmarkShardCount)
 	for shard := range base.ShardID(benchmarkShardCount) {
 		require.NoError(b, batch.CreateShard(shard, raft.ImageMeta{}))
@@ -73,6 +75,9 @@ func runApplyBenchmark(b *testing.B, workload string) {
 		if workload == "insert-if-absent" {
 			binary.BigEndian.PutUint64(write.Key[8:], random.Uint64())
 			put.Conditions = append(put.Conditions[:0], command.Condition{Key: write.Key})
+		}
+		if workload == "insert-pair" {
+			put.Writes = append(put.Writes[:1], command.Write{Key: fmt.Appendf(nil, "outbox/%012d", keyNumber), Value: write.Value[:100]})
 		}
 		binary.LittleEndian.PutUint64(put.RequestID, random.Uint64())
 		shard := base.ShardID(keyNumber * 0x9e3779b97f4a7c15 >> 32 % benchmarkShardCount)
