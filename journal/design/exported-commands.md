@@ -40,6 +40,18 @@ A version in the export's header would not reach the work list, a stored removal
 
 An export that version 5 has written from a history has only the revived put. To suspect every put that another transaction follows within its epoch would block most new accounts and their transfers, so such a file is applied as written.
 
+## Cost
+
+`BenchmarkApply` with `-benchtime=600000x`, three alternating runs on a busy machine, in µs of CPU for each command and replica:
+
+| Workload | dc4230ee | With the records |
+|---|---|---|
+| `reference` | 5.6, 5.8, 5.8 | 6.1, 5.8, 6.5 |
+| `insert-if-absent` | 5.5, 5.5, 5.4 | 5.3, 5.5, 5.7 |
+| `insert-pair`, two puts | 8.3, 8.1, 8.7 | 10.3, 10.3, 10.9 |
+
+The record of two puts also takes 117 bytes on disk while the history lasts. A transaction with an addition already paid both.
+
 ## Tests
 
 `test/sim/transactions/reconcile_commands_test.go` draws arbitrary commands on eight keys. It compares the keys with the old site's, resolutions with a model of the commands, and the exports from the history with those from the log.

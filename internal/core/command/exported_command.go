@@ -16,7 +16,8 @@ func (c *Command) ListExportedWrites(version base.Version) []ExportedWrite {
 	for _, condition := range c.Conditions {
 		isRequired[string(condition.Key)] = condition.Version != 0
 	}
-	for index := 0; index < len(c.Writes) && len(c.Writes) > 1; index++ {
+	needsReplacedKeys := len(c.Writes) > 1 && c.CountAdditions() > 0
+	for index := 0; index < len(c.Writes) && needsReplacedKeys; index++ {
 		if write := &c.Writes[index]; write.Add == nil || write.Expiry.IsSet() {
 			isReplaced[string(write.Key)] = true
 		}

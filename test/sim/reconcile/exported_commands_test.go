@@ -3,12 +3,14 @@ package reconcile
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -113,5 +115,36 @@ func TestUnknownValueIsNeverInstalled(t *testing.T) {
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, resolveItems(s, command.ReapplyDiscard, listOpenItems(s)[0]))
 		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, resolveItems(s, command.ReapplyForce, listOpenItems(s)...))
 		require.Equal(t, "5", readValue(s, "counter0"))
+	})
+}
+
+// The promotion finalizes the upgrade, so both its export and the removed writes in the shard have the mark.
+func TestPromotionMarksUnknownValueInHistoryOfVersion5(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{Versions: version.Range{Min: version.V4, Max: version.V5}}, func(s *simtest.ReconciledShard) {
+		for _, p := range s.GetSite(simtest.West) {
+			p.Kill()
+			p.Versions = version.Range{}
+			p.Start()
+		}
+		s.WaitUntilSettled()
+		s.CreateSnapshot(time.Minute)
+		enterMaintenance(s)
+		s.CommitTransaction(s.MakeAddition("count0", 1))
+		s.CommitTransaction(makeCounter(s, "balance0", "1000", 0), command.Write{Key: s.MakeKey("balance0"), Delete: true})
+		s.CommitTransaction(s.MakeAddition("balance0", 5))
+		s.RunFor(100 * time.Millisecond)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonValueUnknown, reconcile.ReasonEarlierConflict}, s.ApplyExport(exportRemoval(s)))
+		require.Equal(t, []string{"1", ""}, []string{readValue(s, "count0"), readValue(s, "balance0")})
+
+		view, err := s.FindLeader(0).GetNode().GetStore().OpenView(0)
+		require.NoError(t, err)
+		defer view.Close()
+		var stored []command.Reapplication
+		for partIndex, hasMore := 0, true; hasMore; partIndex++ {
+			page, err := view.ReadRemovedPart(2, partIndex)
+			require.NoError(t, err)
+			stored, hasMore = append(stored, page.Pieces...), page.HasMore
+		}
+		require.True(t, slices.ContainsFunc(stored, func(piece command.Reapplication) bool { return len(piece.Writes) > 0 && piece.Writes[0].IsValueUnknown }))
 	})
 }
