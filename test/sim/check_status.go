@@ -83,7 +83,7 @@ func (c *Cluster) RunWithStatusChecks(scenario func(*Cluster)) {
 	scenario(c)
 	if c.IsSettled() { // A status that never claims anything would pass every other check.
 		if len(losses.ListOpen(c.GetSummary())) > 0 {
-			c.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: ClusterName, Reason: "the scenario applies no export"})
+			c.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: ClusterName, Reason: "the scenario applies no export", DiscardRemovedWrites: true})
 		}
 		c.PollUntil("the status to show a safe cluster", convergenceTimeout, func() bool {
 			return strings.HasPrefix(checker.latest.GetHeadline(), controlpb.HeadlineSafe) && checker.latest.UnprotectedShardCount == 0

@@ -3796,9 +3796,11 @@ type AcceptLossRequest struct {
 	ConfirmDataLoss string `protobuf:"bytes,1,opt,name=confirm_data_loss,json=confirmDataLoss,proto3" json:"confirm_data_loss,omitempty"`
 	Reason          string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// A MissingWrites.id. Empty selects all that are open.
-	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Unless it is set, the request fails if a selected recovery has a MissingWrites.unapplied_removal_path.
+	DiscardRemovedWrites bool `protobuf:"varint,4,opt,name=discard_removed_writes,json=discardRemovedWrites,proto3" json:"discard_removed_writes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AcceptLossRequest) Reset() {
@@ -3850,6 +3852,13 @@ func (x *AcceptLossRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *AcceptLossRequest) GetDiscardRemovedWrites() bool {
+	if x != nil {
+		return x.DiscardRemovedWrites
+	}
+	return false
 }
 
 // CheckPurgeRequest describes a quarantined store. A zero field is unknown.
@@ -5086,11 +5095,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x16RecordConflictsRequest\x128\n" +
 	"\n" +
 	"work_lists\x18\x01 \x03(\v2\x19.twinkv.v1.WorkListCountsR\tworkLists\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"g\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x9d\x01\n" +
 	"\x11AcceptLossRequest\x12*\n" +
 	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x86\x01\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x124\n" +
+	"\x16discard_removed_writes\x18\x04 \x01(\bR\x14discardRemovedWrites\"\x86\x01\n" +
 	"\x11CheckPurgeRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +

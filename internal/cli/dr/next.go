@@ -142,8 +142,11 @@ func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportP
 	case nextstep.Apply:
 		return addDecryption(command, formatApplyStep(command, step, exportPath), strings.HasSuffix(step.Missing.UnappliedRemovalPath, agefile.Suffix))
 	case nextstep.AcceptLoss:
-		return nextStep{step.Description + "; first set REASON to the text for the audit log",
-			formatAction(command, step.Action, "--recovery", step.Missing.Id, "--confirm-data-loss", clusterName) + ` --reason "${REASON:?}"`}
+		arguments := []string{"--recovery", step.Missing.Id, "--confirm-data-loss", clusterName}
+		if step.Missing.UnappliedRemovalPath != "" { // The step has no alternative that can apply them.
+			step.Description, arguments = step.Description+", and that of the removed writes", append(arguments, "--discard-removed-writes")
+		}
+		return nextStep{step.Description + "; first set REASON to the text for the audit log", formatAction(command, step.Action, arguments...) + ` --reason "${REASON:?}"`}
 	default:
 		return nextStep{step.Description, formatAction(command, step.Action)}
 	}

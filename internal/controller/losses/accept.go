@@ -1,6 +1,7 @@
 package losses
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,8 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
 )
 
-// AcceptLoss closes the entry with id, or every open one if id is empty. accepted describes them as they were before.
-func (l Ledger) AcceptLoss(id string, acceptance *twinkvv1.LossAcceptance) (next Ledger, accepted []*twinkvv1.MissingWrites, err error) {
+// ErrRemovalUnapplied refuses an acceptance after which the shards would delete removed writes that no apply has processed.
+var ErrRemovalUnapplied = errors.New("the removed writes are not applied")
+
+// AcceptLoss closes the entry with request.Id, or every open one if that is empty. accepted describes them as they were before.
+func (l Ledger) AcceptLoss(request *twinkvv1.AcceptLossRequest, acceptance *twinkvv1.LossAcceptance) (next Ledger, accepted []*twinkvv1.MissingWrites, err error) {
+	id := request.Id
 	isSelected := func(entry *lossespb.Entry) bool { return id == "" || id == formatID(entry) }
 	if id != "" && !slices.ContainsFunc(l.entries, isSelected) {
 		return l, nil, fmt.Errorf("id=%.64q names no recovery; `twinkv status` lists them", id)
@@ -19,6 +24,11 @@ func (l Ledger) AcceptLoss(id string, acceptance *twinkvv1.LossAcceptance) (next
 	next = l
 	for _, entry := range l.entries {
 		if isSelected(entry) && computeState(entry).IsOpen() {
+			if isRemovalUnapplied(entry) && !request.DiscardRemovedWrites {
+				return l, nil, fmt.Errorf("%s: %w, and the shards would delete their copy; nothing is accepted. "+
+					"Put them back with `twinkv dr reconcile apply %s`; if that file is lost, `twinkv dr reconcile removed --generation %d` exports them again. "+
+					"To give them up too, pass --discard-removed-writes", formatID(entry), ErrRemovalUnapplied, entry.Removed.ExportPath, entry.Generation)
+			}
 			accepted = append(accepted, describeEntry(entry))
 			entry = proto.CloneOf(entry)
 			entry.Acceptance = acceptance

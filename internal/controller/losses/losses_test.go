@@ -111,7 +111,7 @@ func TestRecoveryReopensApplyThatHadNotReachedSync(t *testing.T) {
 
 func acceptLoss(id string) transition {
 	return func(l Ledger) (Ledger, error) {
-		next, _, err := l.AcceptLoss(id, &twinkvv1.LossAcceptance{Reason: "the disks are destroyed"})
+		next, _, err := l.AcceptLoss(&twinkvv1.AcceptLossRequest{Id: id}, &twinkvv1.LossAcceptance{Reason: "the disks are destroyed"})
 		return next, err
 	}
 }
@@ -277,7 +277,29 @@ func TestRemovedWritesAreReleasedOnlyIfNoRecoveryCanNeedThem(t *testing.T) {
 	require.False(t, isReleased(applyFiles(0, new(uint64)), forceShards))
 	require.False(t, isReleased(applyFiles(0, new(uint64)), forceShardsAfterSync))
 	require.True(t, isReleased(applyFiles(0, new(uint64))))
-	require.True(t, isReleased(acceptLoss("")))
+	require.True(t, isReleased(func(l Ledger) (Ledger, error) {
+		next, _, err := l.AcceptLoss(&twinkvv1.AcceptLossRequest{DiscardRemovedWrites: true}, &twinkvv1.LossAcceptance{})
+		return next, err
+	}))
+}
+
+func TestAcceptanceIsRefusedWhileRemovalIsUnapplied(t *testing.T) {
+	applyRemoval := applyFiles(0, new(uint64))
+	for name, transitions := range map[string][]transition{
+		"no apply":        {promoteConsistently},
+		"other export":    {promoteConsistently, exportAll, applyExport},
+		"withdrawn apply": {promoteConsistently, applyRemoval, forceShards},
+	} {
+		l := runTransitions(t, transitions...)
+		for _, id := range []string{"", "promotion-2"} {
+			next, err := acceptLoss(id)(l)
+			require.ErrorIs(t, err, ErrRemovalUnapplied, name)
+			require.ErrorContains(t, err, "twinkv dr reconcile apply removed.jsonl")
+			require.True(t, next.IsEqual(l), name)
+		}
+	}
+	require.Equal(t, "not-exported accepted", joinStates(runTransitions(t, promoteConsistently, forceShards, acceptLoss("recover-2.1"))))
+	require.Equal(t, "accepted", joinStates(runTransitions(t, promoteConsistently, applyRemoval, acceptLoss(""))))
 }
 
 func TestExportsAreBounded(t *testing.T) {

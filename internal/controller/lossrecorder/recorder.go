@@ -208,15 +208,22 @@ func (r *Recorder) AcceptLoss(request *twinkvv1.AcceptLossRequest, actor string)
 	if strings.TrimSpace(request.Reason) == "" || len(request.Reason) > controlpb.MaxReasonLength {
 		return nil, "", status.Errorf(codes.InvalidArgument, "reason has %d bytes: expected text of at most %d", len(request.Reason), controlpb.MaxReasonLength)
 	}
-	next, accepted, err := r.ObserveLosses().AcceptLoss(request.Id, &twinkvv1.LossAcceptance{
+	next, accepted, err := r.ObserveLosses().AcceptLoss(request, &twinkvv1.LossAcceptance{
 		Time: timestamppb.New(r.Environment.GetWallTime()), Actor: actor, Reason: request.Reason,
 	})
+	if errors.Is(err, losses.ErrRemovalUnapplied) {
+		return nil, "", status.Error(codes.FailedPrecondition, err.Error())
+	}
 	if err == nil && len(accepted) == 0 {
 		return nil, "no selected recovery has missing writes to accept", nil
 	}
 	var names []string
 	for _, missing := range accepted {
-		names = append(names, fmt.Sprintf("%s (%s)", missing.Id, missing.State))
+		state := missing.State
+		if missing.UnappliedRemovalPath != "" {
+			state += ", with its removed writes"
+		}
+		names = append(names, fmt.Sprintf("%s (%s)", missing.Id, state))
 	}
 	return r.planLossChange(next, err, fmt.Sprintf("accepted the loss of the missing writes of %s: %s", strings.Join(names, ", "), request.Reason))
 }

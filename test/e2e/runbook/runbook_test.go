@@ -150,6 +150,18 @@ func TestPrimaryLossFromFenceToFailback(t *testing.T) {
 	}
 }
 
+// The old disks are destroyed, so only the removed writes can return.
+func TestPrimaryLossWithoutDisks(t *testing.T) {
+	f := losePrimaryWithUnevenLag(t)
+	f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
+	f.runSection("Consistent")
+	f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile")
+	f.RequireRefusal(1, "the removed writes are not applied", "dr", "accept-loss", "--confirm-data-loss", "dev", "--reason", "no disk has survived")
+	require.Regexp(t, `(?s)Transactions applied: +[1-9].*Conflicts: +0`, f.runSection("If no disk survives", "REMOVED_FILE=$(echo twinkv-removed-*.jsonl)"))
+	f.runSection("Accept the loss")
+	require.True(t, f.WaitForMissingWrites("accepted").MissingWrites[0].RemovalApplied)
+}
+
 // waitForAdvice waits for a headline that matches headlinePattern, with an advice whose first command is expectedCommand.
 func (f *fixture) waitForAdvice(headlinePattern, expectedCommand string) {
 	f.T.Helper()

@@ -52,7 +52,12 @@ func (s *scenario) failAllClear(status *twinkvv1.Status, missing fmt.Stringer) {
 }
 
 func (s *scenario) acceptLoss() {
-	s.requireSuccess(s.runWithSignals("dr", "accept-loss", "--confirm-data-loss", sim.ClusterName, "--reason", "simulation"), nil)
+	arguments := []string{"dr", "accept-loss", "--confirm-data-loss", sim.ClusterName, "--reason", "simulation"}
+	if slices.ContainsFunc(losses.ListOpen(s.GetSummary()), func(missing *twinkvv1.MissingWrites) bool { return missing.UnappliedRemovalPath != "" }) {
+		s.checkRefusal("acceptance of unapplied removed writes", s.runCommand(arguments...), losses.ErrRemovalUnapplied.Error())
+		arguments = append(arguments, "--discard-removed-writes")
+	}
+	s.requireSuccess(s.runWithSignals(arguments...), nil)
 	if s.promotion != nil && !s.promotion.isExported { // Its export withdraws the acceptance.
 		s.Failf("the model supports an acceptance only after the export")
 	}

@@ -40,7 +40,7 @@ func (d *disaster) waitForRequestExpiry() {
 
 // releaseRequestIDs closes the record of the promotion, and waits for the shards to learn that.
 func (d *disaster) releaseRequestIDs() {
-	d.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: sim.ClusterName, Reason: "test"})
+	d.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: sim.ClusterName, Reason: "test", DiscardRemovedWrites: true})
 	d.RunFor(5 * time.Second)
 }
 
