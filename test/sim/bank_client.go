@@ -45,8 +45,6 @@ type Bank struct {
 	highestStateID base.StateID
 	// abandonedCount is the number of Ledgers that a salvage may have changed.
 	abandonedCount int
-	// prefixRewoundAt is the time of the last CheckLedgerRewind.
-	prefixRewoundAt time.Duration
 	// recoveryToken is the highest of any response. requiredTokens has the one that the calls of a transaction send, or zero.
 	recoveryToken  recoverytoken.Token
 	requiredTokens map[*bank.Transaction]recoverytoken.Token
@@ -315,8 +313,6 @@ func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) 
 	}
 	if call.Transaction == nil {
 		recordPage(call, response.Page)
-	} else if result.Status == command.StatusPartlyReverted && r.request.IsMultiTag && r.ledger.FindFirstCall(call.Transaction).Start < r.prefixRewoundAt {
-		call.Outcome = bank.OutcomeRefused // The home does not know which keys the other shards have written.
 	} else if c.Counts["bank: transaction "+string(call.Outcome)]++; call.Outcome == bank.OutcomeUnknown && !r.isAbandoned(r.ledger) {
 		c.Failf("unexpected result=%+v: %s", result, call)
 	}

@@ -145,7 +145,6 @@ func (b *Bank) CheckRewind(operation string, earliest, latest time.Duration) {
 
 // CheckLedgerRewind is CheckRewind for a command that must have left the other ledgers unchanged.
 func (b *Bank) CheckLedgerRewind(operation string, rewound *bank.Ledger, earliest, latest time.Duration) {
-	b.prefixRewoundAt = b.cluster.now
 	b.checkRewind(operation, []*bank.Ledger{rewound}, earliest, latest)
 	for _, ledger := range b.ListCheckedLedgers() {
 		b.CheckLedger(operation, ledger)
@@ -164,7 +163,7 @@ func (b *Bank) checkRewind(operation string, ledgers []*bank.Ledger, earliest, l
 
 // AdoptLedgers continues the ledgers of a lost cluster in this empty one, which has the same clock.
 func (b *Bank) AdoptLedgers(lost *Bank) {
-	b.Ledgers, b.abandonedCount, b.prefixRewoundAt = lost.Ledgers, lost.abandonedCount, lost.prefixRewoundAt
+	b.Ledgers, b.abandonedCount = lost.Ledgers, lost.abandonedCount
 	for _, ledger := range b.Ledgers {
 		ledger.StartSegment(bank.Recovery{Start: b.cluster.now, ReadStart: b.cluster.now, ReadEnd: b.cluster.now})
 	}

@@ -36,6 +36,8 @@ func listTestSteps() []Step {
 		{Kind: StepFence, Attempt: testAttempt},
 		{Kind: StepForget, Attempt: testAttempt},
 		{Kind: StepInspect, Attempt: testAttempt, Inspection: &Inspection{Fingerprint: 6, RequestID: []byte("id"), Keys: [][]byte{[]byte("key")}, IsImported: true, CommitEpoch: 7, IsCommitted: true, VoteVersion: 9}},
+		{Kind: StepPrepare, Attempt: testAttempt, RetryRule: RetryByEachShard, RequestID: []byte("id"), Prepare: makeTestPrepare(command.Expiry{})},
+		{Kind: StepDecide, Attempt: testAttempt, RetryRule: RetryIfPresent, Outcome: OutcomeReject, Rejection: rejection},
 	}
 }
 

@@ -252,7 +252,8 @@ type Summary struct {
 	// LastAbortPeriod is the last period with a RecordAbort, or zero.
 	LastAbortPeriod uint32
 	ReceiptPeriods  ReceiptPeriods
-	// RestorePeriod is the last period with a restore of a backup that had multi-tag transactions. It is zero once that has expired.
+	// RestorePeriod is the last period that may have receipts among its request IDs: from a restore, or of a repeated execution.
+	// It is zero once that has expired.
 	RestorePeriod uint32
 	// PeriodEndEpochs has the epochs in which the last periods ended, newest first. The last element is that of an expired period.
 	PeriodEndEpochs [ReceiptPeriodCount]base.Epoch

@@ -37,12 +37,32 @@ const (
 	OutcomeReject
 )
 
+// RetryRule says how a shard treats an execution of the client's command that a restore or a revert may have removed.
+type RetryRule uint8
+
+const (
+	// RetryByHome is the rule below version.V6. The home guesses the keys of the other shards.
+	RetryByHome RetryRule = iota
+	// RetryIfPresent lets the home answer with a success that its own keys have. If it remembers any other success, it answers
+	// command.StatusPartlyReverted, and the coordinator continues with RetryByEachShard.
+	RetryIfPresent
+	// RetryByEachShard executes the command again if no shard finds it in its own keys. Each shard reads all its receipts.
+	RetryByEachShard
+)
+
+// retryRuleShift is the position of the RetryRule in the encoded StepKind.
+const retryRuleShift = 6
+
 // Step is one operation on one attempt. The fields that its Kind does not use are zero.
 type Step struct {
 	Kind    StepKind
 	Attempt AttemptID
-	Prepare Prepare
-	Outcome Outcome
+	// RetryRule belongs to a StepPrepare, a StepInspect and an OutcomeReject.
+	RetryRule RetryRule
+	// RequestID is that of the client's command, in a StepPrepare with RetryByEachShard.
+	RequestID []byte
+	Prepare   Prepare
+	Outcome   Outcome
 	// CommitEpoch is the highest epoch of any vote. It is set with OutcomeCommit.
 	CommitEpoch base.Epoch
 	// Votes lists all shards, starting with the home, in a StepDecide with OutcomeCommit.
@@ -98,9 +118,12 @@ func DecodeSteps(data []byte, steps []Step) ([]Step, error) {
 
 // AppendTo appends the encoding of s, which also suits a message between shards.
 func (s *Step) AppendTo(buffer []byte) []byte {
-	buffer = s.Attempt.AppendTo(append(buffer, byte(s.Kind)))
+	buffer = s.Attempt.AppendTo(append(buffer, byte(s.Kind)|byte(s.RetryRule)<<retryRuleShift))
 	switch s.Kind {
 	case StepPrepare:
+		if s.RetryRule == RetryByEachShard {
+			buffer = codec.AppendBytes(buffer, s.RequestID)
+		}
 		return s.Prepare.appendTo(buffer)
 	case StepDecide, StepResolve:
 		return s.appendOutcome(buffer)
@@ -129,9 +152,16 @@ func (s *Step) appendOutcome(buffer []byte) []byte {
 
 // ReadFrom is the inverse of AppendTo. The byte slices of s alias the data of reader. It does not decode Prepare.Part.
 func (s *Step) ReadFrom(reader *codec.Reader) {
-	*s = Step{Kind: StepKind(reader.ReadUint8()), Attempt: ReadAttemptID(reader)}
+	first := reader.ReadUint8()
+	if RetryRule(first>>retryRuleShift) > RetryByEachShard {
+		reader.Fail()
+	}
+	*s = Step{Kind: StepKind(first & (1<<retryRuleShift - 1)), RetryRule: RetryRule(first >> retryRuleShift), Attempt: ReadAttemptID(reader)}
 	switch s.Kind {
 	case StepPrepare:
+		if s.RetryRule == RetryByEachShard {
+			s.RequestID = reader.ReadBytes()
+		}
 		s.Prepare = readPrepare(reader)
 	case StepDecide, StepResolve:
 		s.readOutcome(reader)

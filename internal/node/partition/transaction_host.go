@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
 	"github.com/puvela/twinkv/internal/node/txmessage"
@@ -83,10 +84,14 @@ func (p *Partition) GetTransactionCounters() TransactionCounters {
 	}
 }
 
-func (h *transactionHost) GetInstant() env.Instant         { return h.partition.now }
-func (h *transactionHost) GetStateID() base.StateID        { return h.partition.identity.StateID }
-func (h *transactionHost) GetNextRound() env.Instant       { return h.partition.GetNextRound() }
-func (h *transactionHost) GetShardCount() int              { return len(h.partition.topology.Layouts) }
+func (h *transactionHost) GetInstant() env.Instant   { return h.partition.now }
+func (h *transactionHost) GetStateID() base.StateID  { return h.partition.identity.StateID }
+func (h *transactionHost) GetNextRound() env.Instant { return h.partition.GetNextRound() }
+func (h *transactionHost) GetShardCount() int        { return len(h.partition.topology.Layouts) }
+func (h *transactionHost) GetClusterVersion() version.Version {
+	return h.partition.topology.ClusterVersion
+}
+
 func (h *transactionHost) GetMaxWriteStall() time.Duration { return h.partition.settings.MaxWriteStall }
 func (h *transactionHost) MustHold(epoch base.Epoch) bool  { return h.partition.gate.MustHold(epoch) }
 

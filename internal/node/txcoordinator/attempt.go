@@ -121,7 +121,9 @@ func (a *attempt) handleVote(p *part, vote *txmessage.Message) {
 	case transaction.StatusRejected:
 		a.rejectAttempt(p, vote.Result)
 	case transaction.StatusAnswered: // The request ID has a committed result, so the home will never vote.
-		a.request.acknowledgeCalls(vote.Result, a.home.GetEpoch())
+		if !a.request.escalateRetry(&vote.Result) {
+			a.request.acknowledgeCalls(vote.Result, a.home.GetEpoch())
+		}
 		a.decideAttempt(transaction.OutcomeAbort)
 	default:
 		if a.stepKind == transaction.StepPrepare { // A later leader has sent a fence, or the recovery token is outdated.
@@ -182,10 +184,11 @@ func (a *attempt) handleDecide(reply *txmessage.Message) {
 	r := a.request
 	a.request = nil
 	a.beginResolves()
-	switch {
-	case reply.Status == transaction.StatusAnswered:
+	isAnswered := reply.Status == transaction.StatusAnswered
+	switch isEscalated := isAnswered && r.escalateRetry(&reply.Result); {
+	case isAnswered && !isEscalated:
 		r.acknowledgeCalls(reply.Result, max(a.commitEpoch, a.home.GetEpoch()))
-	case a.failure == command.CodeOK && a.outcome == transaction.OutcomeAbort && r.expireCalls():
+	case a.failure == command.CodeOK && (a.outcome == transaction.OutcomeAbort || isEscalated) && r.expireCalls():
 		r.scheduleAttempt(a.firstParts)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
@@ -15,6 +16,7 @@ type Host interface {
 	GetInstant() env.Instant
 	GetWallTime() time.Time
 	GetShardCount() int
+	GetClusterVersion() version.Version
 	GetMaxWriteStall() time.Duration
 }
 

@@ -126,6 +126,9 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 		if r.reappliedParts != nil {
 			step.Prepare.Reapplication = r.reappliedParts[index].Header
 		}
+		if step.RetryRule = r.retryRule; r.retryRule == transaction.RetryByEachShard {
+			step.RequestID = r.requestID
+		}
 		step.Prepare.Fingerprint = r.receiptFingerprint
 		if step.Prepare.Priority, step.Prepare.Part = r.priority, r.parts[index].Data; index == 0 {
 			step.Prepare.Fingerprint, step.Prepare.Participants = r.fingerprint, make([]base.ShardID, len(a.parts)-1)
@@ -136,14 +139,16 @@ func (a *attempt) buildStep(index int, message *txmessage.Message) {
 	case a.stepKind == stepCopyCheck:
 		message.Kind, message.PrimarySite = txmessage.KindCopyCheck, a.request.calls[0].GetPrimarySite()
 	case a.stepKind == transaction.StepInspect:
-		step.Inspection = &a.inspections[index]
+		step.Inspection, step.RetryRule = &a.inspections[index], a.request.retryRule
 	case a.stepKind == transaction.StepFence:
 	case a.outcome == transaction.OutcomeCommit && index == 0:
 		step.Outcome, step.CommitEpoch, step.Votes = a.outcome, a.commitEpoch, a.votes
 	case a.outcome == transaction.OutcomeCommit:
 		step.Outcome, step.CommitEpoch, step.Version = a.outcome, a.commitEpoch, a.parts[index].version
 	case index == 0:
-		step.Outcome, step.Rejection = a.outcome, a.rejection
+		if step.Outcome, step.Rejection = a.outcome, a.rejection; a.outcome == transaction.OutcomeReject {
+			step.RetryRule = a.request.retryRule
+		}
 	default:
 		step.Outcome = transaction.OutcomeAbort
 	}

@@ -68,13 +68,14 @@ func (r *request) needsInspection(result *command.Result) bool {
 	case command.StatusPartlyApplied, command.StatusPartlyReverted:
 		return false
 	default:
-		return r.home.GetTerm().GetRecoveryNumber() > 0 || r.home.GetSummary().RestorePeriod != 0
+		return r.home.GetTerm().GetRecoveryNumber() > 0 || r.home.GetSummary().RestorePeriod != 0 || r.retryRule == transaction.RetryByEachShard
 	}
 }
 
 // startInspection takes calls from r, which may end before the inspection does.
 func (r *request) startInspection(calls []Call, checked checkedResult) {
-	a, result := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls)}).addAttempt(), &checked.result
+	inspecting := &request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls), retryRule: r.retryRule}
+	a, result := inspecting.addAttempt(), &checked.result
 	a.checkedResult, a.inspections = &checked, make([]transaction.Inspection, len(r.parts))
 	a.beginPhase(transaction.StepInspect, a.parts)
 	var decoded command.Command

@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
 const (
@@ -47,6 +48,8 @@ type request struct {
 	voteTimeout time.Duration
 	// mayBeRevived is set once an attempt has been aborted that may have all votes in the logs of the other site.
 	mayBeRevived bool
+	// retryRule is that of the steps of the next attempt.
+	retryRule transaction.RetryRule
 }
 
 // IsRunning reports whether a call of the encoded transaction in data would join an attempt.
@@ -73,6 +76,9 @@ func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call
 		r.data, r.parts = data, transaction.Split(&c.decoded, c.host.GetShardCount())
 		if len(r.requestID) > 0 {
 			r.receiptFingerprint = fingerprint
+		}
+		if len(r.requestID) > 0 && c.host.GetClusterVersion() >= version.V6 {
+			r.retryRule = transaction.RetryIfPresent
 		}
 		if submitted.Claim.IsCondition {
 			r.requiredToken = submitted.Claim.Token
@@ -148,7 +154,19 @@ func (r *request) scheduleAttempt(firstParts []int) {
 	if r.isWide() && len(firstParts) == 0 { // The home's prepare looks the request ID up, so a retry costs two entries.
 		firstParts = []int{0}
 	}
+	if r.retryRule == transaction.RetryByEachShard { // A rejection needs the home's verdict on all its keys.
+		firstParts = []int{0}
+	}
 	r.startAttempt(firstParts)
+}
+
+// escalateRetry reports whether the home's result is no answer yet, and prepares r for the attempt that asks each shard.
+func (r *request) escalateRetry(result *command.Result) bool {
+	isEscalated := r.retryRule == transaction.RetryIfPresent && result.Status == command.StatusPartlyReverted
+	if isEscalated {
+		r.retryRule = transaction.RetryByEachShard
+	}
+	return isEscalated
 }
 
 // acknowledgeCalls gives result to the calls that wait. All but the first call of an execution see it as a replay.

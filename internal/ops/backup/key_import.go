@@ -15,7 +15,7 @@ import (
 func (r *restorer) stageGroup(ctx context.Context, group int) (Totals, error) {
 	groupCount := r.countStagedGroups()
 	stager, sourceShards := r.job.newStager(r.limiter, r.replaced.Epoch, groupCount), listTargetShards(group, groupCount, r.report.ShardCount)
-	stager.hasMultiTagKeys = r.chain.getNewest().HasMultiTagCommit
+	stager.hasMultiTagKeys = r.sourceUsage.hasCommit.Load()
 	totals, err := r.stageKeys(ctx, stager, group, sourceShards)
 	if err != nil {
 		return totals, err

@@ -76,8 +76,8 @@ type restorer struct {
 	promotedSource base.Snapshot
 	// plans is indexed by the target's shard.
 	plans []shardPlan
-	// targetUsage describes the shards of the target that the restore has compared.
-	targetUsage multiTagUsage
+	// sourceUsage and targetUsage describe the backup, and the shards of the target that the restore has compared.
+	sourceUsage, targetUsage multiTagUsage
 
 	keyRecorder
 	report RestoreReport
@@ -98,6 +98,7 @@ func Restore(ctx context.Context, backups []*Backup, cluster Cluster, options Re
 		}
 	}
 	r.report.Summary = r.chain.makeSummary()
+	r.sourceUsage.hasCommit.Store(slices.ContainsFunc(r.chain.backups, func(backup *Backup) bool { return backup.HasMultiTagCommit }))
 	if r.nodes, err = newNodeCaller(ctx, cluster, options.Options); err != nil {
 		return nil, err
 	}
@@ -150,9 +151,9 @@ func (r *restorer) checkPreconditions(ctx context.Context) (err error) {
 	if r.DiscardRequestIDs {
 		r.report.RequestCount = 0
 	}
-	hasMultiTagCommit := r.chain.getNewest().HasMultiTagCommit || r.Overwrite && r.targetUsage.hasCommit.Load()
-	if hasMultiTagCommit && !r.AllowPartialTransactions && (len(r.Prefix) > 0 || r.keepsExtraKeys() && r.report.Extra.Count > 0) {
-		return errMultiTagSplit
+	leavesKeys := len(r.Prefix) > 0 || r.keepsExtraKeys() && r.report.Extra.Count > 0
+	if err := checkMultiTagSplit(leavesKeys, &r.sourceUsage, &r.targetUsage); err != nil && !r.AllowPartialTransactions {
+		return err
 	}
 	return errors.Join(r.report.Split.checkSplit(r.AllowPartialTransactions), checkRequestCopies(&r.report.Summary, len(r.plans)))
 }

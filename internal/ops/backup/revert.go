@@ -201,8 +201,8 @@ func (r *reverter) compareShards(ctx context.Context) error {
 	if r.AllowPartialTransactions {
 		return nil
 	}
-	if r.multiTagUsage.hasCommit.Load() && (len(r.Prefix) > 0 || len(skipped) > 0) {
-		return errMultiTagSplit
+	if err := checkMultiTagSplit(len(r.Prefix) > 0 || len(skipped) > 0, &r.multiTagUsage); err != nil {
+		return err
 	}
 	for _, shard := range skipped { // Their state at that time is unknown, and stays out of the result.
 		r.rewinds.addShard(shard, &adminpb.InstalledRewinds{ForgottenEpoch: uint64(base.MaxEpoch)})

@@ -107,6 +107,11 @@ func (r *restorer) surveyGroup(ctx context.Context, group int) (totals Totals, e
 		if err == nil && !r.AllowPartialTransactions {
 			err = r.chain.checkRewinds(shard, r.Prefix)
 		}
+		if err == nil && !r.sourceUsage.hasCommit.Load() {
+			var records []command.RequestRecord
+			records, err = r.chain.listRequests(shard)
+			r.sourceUsage.addRequests(records)
+		}
 		if err != nil {
 			return totals, err
 		}

@@ -37,8 +37,9 @@ var errExpiryDropped = errors.New("the shard has keys with a ttl, which an earli
 // errRequestsLost refuses a backup that has writes without their request IDs, so that a retry would apply again after its restore.
 var errRequestsLost = errors.New("a salvage has dropped request IDs that clients may still retry")
 
-// errRewindsIgnored refuses a caller that cannot tell whether its snapshot has a restore or a revert in only some shards.
-var errRewindsIgnored = errors.New("the shard has had a restore or a revert, which an earlier twinkv binary cannot check: use the binary of the nodes")
+// errRewindsIgnored refuses a caller that cannot record a change of several shards, so that a restore of its backup could split that.
+var errRewindsIgnored = errors.New("the shard has had a multi-tag transaction, a restore or a revert, which an earlier twinkv binary cannot check: " +
+	"use the binary of the nodes")
 
 type exportStream = grpc.ServerStreamingServer[adminpb.CopyShardResponse]
 
@@ -85,7 +86,8 @@ func (s *backupService) CopyShard(request *adminpb.CopyShardRequest, stream expo
 	s.auditor.reportAccess(stream.Context(), "CopyShard")
 	return s.runExport(request, stream, func(e *shardExport) error {
 		isInSeveralShards := func(rewind *adminpb.InstalledRewind) bool { return rewind.ShardCount > 1 }
-		if rpc.GetCallerVersion(stream.Context()) < version.V5 && slices.ContainsFunc(e.summary.InstalledRewinds.Rewinds, isInSeveralShards) {
+		spansShards := e.summary.HasMultiTagCommit || slices.ContainsFunc(e.summary.InstalledRewinds.Rewinds, isInSeveralShards)
+		if rpc.GetCallerVersion(stream.Context()) < version.V5 && spansShards {
 			return errRewindsIgnored
 		}
 		return e.copyShard()

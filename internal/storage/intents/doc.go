@@ -8,5 +8,6 @@
 //   - A request ID has at most one Intent, and gets no other result while it has one.
 //   - A rejection holds for every outcome of the intents. It has command.Result.HasAbortedAttempt if a promotion could commit
 //     another attempt of its request.
-//   - A shard with the transaction.Receipt of a part does not prepare that part again after a recovery of the home, or a restore.
+//   - A shard with the transaction.Receipt of a part does not prepare that part again after a recovery of the home, a restore
+//     or a revert.
 package intents

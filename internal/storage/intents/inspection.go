@@ -14,23 +14,32 @@ func rejectStep(result *transaction.StepResult, rejection command.Result) {
 	result.Status, result.Result = transaction.StatusRejected, rejection
 }
 
-// checkEarlierPart rejects candidate if the shard has its part from an execution whose result the home may have lost.
-func (m *Machine) checkEarlierPart(candidate *transaction.Intent, result *transaction.StepResult) error {
-	recoveryNumber := candidate.Attempt.Term.GetRecoveryNumber()
-	if summary := m.shard.GetSummary(); candidate.Fingerprint == 0 || !summary.MayHaveReceiptBelow(recoveryNumber) {
+// checkEarlierPart rejects candidate if the shard has its part from an execution that the home may have lost.
+func (m *Machine) checkEarlierPart(step *transaction.Step, candidate *transaction.Intent, result *transaction.StepResult) error {
+	recoveryNumber, isRepetition := candidate.Attempt.Term.GetRecoveryNumber(), step.RetryRule == transaction.RetryByEachShard
+	if summary := m.shard.GetSummary(); candidate.Fingerprint == 0 || !isRepetition && !summary.MayHaveReceiptBelow(recoveryNumber) {
 		return nil
 	}
-	query := PartQuery{Fingerprint: candidate.Fingerprint, RecoveryLimit: recoveryNumber}
+	query := PartQuery{RequestID: step.RequestID, Fingerprint: candidate.Fingerprint, RecoveryLimit: recoveryNumber, PrecedesKeepReceipt: isRepetition}
 	for index := range candidate.Writes {
 		query.Keys = append(query.Keys, candidate.Writes[index].Key)
 	}
-	return m.requireAbsentPart(&query, result)
+	err := m.requireAbsentPart(step.RetryRule, &query, result)
+	if isRepetition && result.Status == transaction.StatusDone && m.table.HasIntentWithFingerprint(candidate.Fingerprint) {
+		result.Status = transaction.StatusKeyLocked // The earlier execution may have yet to write its part.
+	}
+	return err
 }
 
-// requireAbsentPart leaves result unchanged if no key has a write of query. Without a recovery of the home or a restore, the
-// home's request ID decides alone.
-func (m *Machine) requireAbsentPart(query *PartQuery, result *transaction.StepResult) error {
+// requireAbsentPart leaves result unchanged if no key has a write of query. Without a recovery of the home, a restore or
+// transaction.RetryByEachShard, the home's request ID decides alone.
+func (m *Machine) requireAbsentPart(rule transaction.RetryRule, query *PartQuery, result *transaction.StepResult) error {
 	part, err := m.shard.FindPart(query)
+	if rule == transaction.RetryByEachShard && part.Receipt == nil && err == nil {
+		query.RecoveryLimit = math.MaxUint32
+		part, err = m.shard.FindPart(query)
+		part.Receipt = nil // No recovery explains it.
+	}
 	if part.Receipt != nil {
 		rejectStep(result, command.Result{Status: command.StatusPartlyApplied, CommitEpoch: part.Receipt.CommitEpoch})
 	} else if part.MayHaveKey {
@@ -43,8 +52,11 @@ func (m *Machine) requireAbsentPart(query *PartQuery, result *transaction.StepRe
 func (m *Machine) inspectPart(step *transaction.Step, result *transaction.StepResult) error {
 	inspection := step.Inspection
 	query := PartQuery{Fingerprint: inspection.Fingerprint, Keys: inspection.Keys, RecoveryLimit: step.Attempt.Term.GetRecoveryNumber()}
+	if step.RetryRule == transaction.RetryByEachShard {
+		query.RequestID = inspection.RequestID
+	}
 	if !inspection.IsCommitted {
-		return m.requireAbsentPart(&query, result)
+		return m.requireAbsentPart(step.RetryRule, &query, result)
 	}
 	query.RequestID, query.VoteVersion, query.RecoveryLimit = inspection.RequestID, inspection.VoteVersion, math.MaxUint32
 	part, err := m.shard.FindPart(&query)

@@ -92,11 +92,11 @@ func (m *Machine) loadInputs(index int) error {
 	case m.isFirstPrepare(index):
 		return nil
 	case candidate != nil:
-		return m.loadPrepareInputs(candidate)
+		return m.loadPrepareInputs(step, candidate)
 	case step.Kind == transaction.StepInspect:
 		return m.inspectPart(step, &transaction.StepResult{})
 	case step.Outcome == transaction.OutcomeReject:
-		_, _, err := m.findResult(step.Rejection.RequestID, step.Rejection.Fingerprint, nil)
+		_, _, err := m.findResult(Request{ID: step.Rejection.RequestID, Fingerprint: step.Rejection.Fingerprint, RetryRule: step.RetryRule})
 		if err == nil {
 			_, err = m.shard.HasAbortedAttempt(step.Rejection.RequestID)
 		}
@@ -161,16 +161,16 @@ func (m *Machine) storeRecord(kind transaction.RecordKind, attempt transaction.A
 	m.shard.StoreRecord(m.makeKey(kind, attempt), m.header, nil)
 }
 
-// findResult finds nothing for an empty requestID.
-func (m *Machine) findResult(requestID []byte, fingerprint uint64, writes []command.Write) (result command.Result, found bool, err error) {
-	if len(requestID) == 0 {
+// findResult finds nothing for an empty request ID.
+func (m *Machine) findResult(request Request) (result command.Result, found bool, err error) {
+	if len(request.ID) == 0 {
 		return result, false, nil
 	}
-	m.request = Request{ID: requestID, Fingerprint: fingerprint, Writes: writes}
+	m.request = request
 	if result, found, err = m.shard.FindResult(&m.request); err != nil || !found {
 		return result, false, err
 	}
-	result, err = CompleteResult(m.shard, requestID, result)
+	result, err = CompleteResult(m.shard, request.ID, result)
 	return result, true, err
 }
 

@@ -15,7 +15,7 @@ func (m *Machine) applyDecide(index int, result *transaction.StepResult) error {
 	case isCommitted:
 		return m.storeCommit(step, result)
 	case step.Outcome == transaction.OutcomeReject:
-		return m.storeRejection(step.Rejection, result)
+		return m.storeRejection(step, result)
 	case result.Removed != nil && len(result.Removed.RequestID) > 0:
 		m.shard.MarkAborted(result.Removed.RequestID)
 	}
@@ -68,8 +68,8 @@ func (m *Machine) storeCommit(step *transaction.Step, result *transaction.StepRe
 }
 
 // storeRejection answers with the earlier result of the request ID, if any. It does not answer while another attempt has the ID.
-func (m *Machine) storeRejection(rejection *transaction.Rejection, result *transaction.StepResult) error {
-	requestID := rejection.RequestID
+func (m *Machine) storeRejection(step *transaction.Step, result *transaction.StepResult) error {
+	rejection, requestID := step.Rejection, step.Rejection.RequestID
 	if len(requestID) == 0 {
 		result.Status, result.Result = transaction.StatusAnswered, rejection.Result
 		result.Result.HasAbortedAttempt = rejection.WasResent
@@ -86,7 +86,9 @@ func (m *Machine) storeRejection(rejection *transaction.Rejection, result *trans
 		return nil
 	}
 	if result.Removed == nil { // Otherwise the prepare has found the ID free.
-		stored, found, err := m.findResult(requestID, rejection.Fingerprint, []command.Write{{Key: rejection.FirstKey}})
+		stored, found, err := m.findResult(Request{
+			ID: requestID, Fingerprint: rejection.Fingerprint, Writes: []command.Write{{Key: rejection.FirstKey}}, RetryRule: step.RetryRule,
+		})
 		if found || err != nil {
 			result.Status, result.Result = transaction.StatusAnswered, stored
 			return err

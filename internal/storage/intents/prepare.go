@@ -9,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
-func (m *Machine) loadPrepareInputs(candidate *transaction.Intent) error {
-	if err := m.findOutcome(candidate, &transaction.StepResult{}); err != nil {
+func (m *Machine) loadPrepareInputs(step *transaction.Step, candidate *transaction.Intent) error {
+	if err := m.findOutcome(step, candidate, &transaction.StepResult{}); err != nil {
 		return err
 	}
 	for _, condition := range candidate.Conditions {
@@ -38,7 +38,7 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 		result.Status = transaction.StatusRefused
 		return nil
 	}
-	if err := m.checkRequest(candidate, result); err != nil || result.Status != transaction.StatusDone {
+	if err := m.checkRequest(step, candidate, result); err != nil || result.Status != transaction.StatusDone {
 		return err
 	}
 	if m.entry.AreWritesHeld {
@@ -50,6 +50,11 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 	}
 	if err := m.findExpiringCounters(candidate); err != nil {
 		return err
+	}
+	if step.RetryRule == transaction.RetryByEachShard {
+		if err := m.shard.KeepReceipt(candidate.Fingerprint); err != nil {
+			return err
+		}
 	}
 	candidate.Vote = transaction.Vote{Version: m.entry.Version, Epoch: m.entry.Epoch}
 	candidate.Position = transaction.Position{Index: m.entry.Index, StepIndex: index}
@@ -82,17 +87,17 @@ func (m *Machine) findExpiringCounters(candidate *transaction.Intent) error {
 }
 
 // checkRequest leaves result unchanged if the request ID of candidate is free.
-func (m *Machine) checkRequest(candidate *transaction.Intent, result *transaction.StepResult) error {
+func (m *Machine) checkRequest(step *transaction.Step, candidate *transaction.Intent, result *transaction.StepResult) error {
 	if m.table.FindRequestHolder(candidate.RequestID) != nil {
 		result.Status = transaction.StatusRequestLocked
 		return nil
 	}
-	return m.findOutcome(candidate, result)
+	return m.findOutcome(step, candidate, result)
 }
 
 // findOutcome leaves result unchanged unless the transaction of candidate has a result or an earlier part, or is an exported one
 // with a conflict.
-func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction.StepResult) error {
+func (m *Machine) findOutcome(step *transaction.Step, candidate *transaction.Intent, result *transaction.StepResult) error {
 	if len(candidate.Reapplication) > 0 {
 		checked, err := m.shard.CheckReapplication(candidate)
 		if checked.Replayed {
@@ -105,9 +110,9 @@ func (m *Machine) findOutcome(candidate *transaction.Intent, result *transaction
 		}
 		return err
 	}
-	stored, found, err := m.findResult(candidate.RequestID, candidate.Fingerprint, candidate.Writes)
+	stored, found, err := m.findResult(Request{ID: candidate.RequestID, Fingerprint: candidate.Fingerprint, Writes: candidate.Writes, RetryRule: step.RetryRule})
 	if err == nil && !found {
-		return m.checkEarlierPart(candidate, result)
+		return m.checkEarlierPart(step, candidate, result)
 	}
 	result.Status, result.Result = transaction.StatusAnswered, stored
 	return err

@@ -29,6 +29,9 @@ type Shard interface {
 	// FindLastSuccess returns the newest record of requestID with command.StatusApplied, or the zero value.
 	FindLastSuccess(requestID []byte) (command.RequestRecord, error)
 	FindPart(query *PartQuery) (StoredPart, error)
+	// KeepReceipt preserves the receipt with fingerprint that the next WritePart may replace, because a revert can bring its part back.
+	// It reads only what FindPart has read.
+	KeepReceipt(fingerprint uint64) error
 	GetSummary() *transaction.Summary
 	// GetRecoveryVersion returns the first version after the shard's last recovery, or zero without one.
 	GetRecoveryVersion() base.Version
@@ -55,7 +58,8 @@ type Request struct {
 	ID          []byte
 	Fingerprint uint64
 	// Writes are those of the home, if they are known.
-	Writes []command.Write
+	Writes    []command.Write
+	RetryRule transaction.RetryRule
 	// Reapplication, unless it is empty, is that field of the transaction.Prepare, and has the ID and the fingerprint to store.
 	Reapplication []byte
 }
@@ -70,6 +74,8 @@ type PartQuery struct {
 	// A receipt must follow VoteVersion, and have a HomeRecoveryNumber below RecoveryLimit.
 	VoteVersion   base.Version
 	RecoveryLimit uint32
+	// PrecedesKeepReceipt adds the reads of Shard.KeepReceipt.
+	PrecedesKeepReceipt bool
 }
 
 // StoredPart is the result of a PartQuery, after the effects of the remembered restores, reverts and salvages.

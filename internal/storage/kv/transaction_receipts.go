@@ -3,7 +3,10 @@ package kv
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -31,6 +34,34 @@ func (s *transactionShard) storeReceipt(commit *transaction.Commit) {
 	s.handle.transactionSummary.ReceiptPeriods.AddReceipt(period, &receipt)
 	b.value = receipt.AppendTo(b.value[:0])
 	b.writes.Set(s.makeReceiptKey(period, commit.Intent.Fingerprint), b.value, nil)
+}
+
+// KeepReceipt gives the receipt the form of a restored one.
+func (s *transactionShard) KeepReceipt(fingerprint uint64) error {
+	b, period := s.batch, s.handle.clock.period
+	if !s.handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, math.MaxUint32) {
+		return nil
+	}
+	value, err := b.readValue(s.makeReceiptKey(period, fingerprint))
+	if err != nil || len(value) == 0 {
+		return err
+	}
+	receipt, err := transaction.DecodeReceipt(value)
+	if err != nil {
+		return schema.MakeRecordError(b.key)
+	}
+	record := receipt.MakeRequestRecord(fingerprint)
+	record.IsImported = true // No export lists it as a write.
+	kept, err := b.appendPeriodSlots(nil, s.handle, record.RequestID, 0)
+	if err != nil || slices.ContainsFunc(kept, func(other command.RequestRecord) bool { return other.Result == record.Result }) {
+		return err
+	}
+	slotID := makeSlotID(record.RequestID, uint32(len(kept)))
+	b.recordRequest(s.handle, slotID, xxhash.Sum64(slotID), requestRecord{
+		fingerprint: fingerprint, result: record.Result, epoch: record.Epoch, annotation: string(record.EncodeAnnotation()),
+	})
+	s.handle.transactionSummary.RestorePeriod = period
+	return nil
 }
 
 // listReceipts returns the shard's own receipts that query selects, newest first.
@@ -61,7 +92,7 @@ func (s *transactionShard) listReceipts(query *intents.PartQuery) (receipts []tr
 // listRestoredExecutions returns the records of query among the request IDs. After a restore into another shard count, any shard
 // can have keys of the former home, and the home can have keys of other shards.
 func (s *transactionShard) listRestoredExecutions(query *intents.PartQuery) (executions []command.RequestRecord, err error) {
-	if s.handle.transactionSummary.RestorePeriod != 0 {
+	if s.handle.transactionSummary.RestorePeriod != 0 || query.PrecedesKeepReceipt {
 		executions, _, err = s.batch.listSlots(s.handle, transaction.MakeReceiptID(query.Fingerprint))
 	}
 	if err == nil && len(query.RequestID) > 0 {

@@ -58,14 +58,26 @@ func (s *transactionShard) FindResult(request *intents.Request) (result command.
 	if err != nil {
 		return result, false, err
 	}
-	rewinds := command.CollectRewinds(rewindRecords)
-	if result, found = rewinds.DecideRetry(records, request.Fingerprint, listPossibleWrites(request.Writes, rewindRecords)); found {
+	writes := request.Writes
+	if request.RetryRule == transaction.RetryByHome {
+		writes = listPossibleWrites(writes, rewindRecords)
+	} else if len(writes) == 0 {
+		writes = []command.Write{{}}
+	}
+	result, found = command.CollectRewinds(rewindRecords).DecideRetry(records, request.Fingerprint, writes)
+	isSuccess := func(record command.RequestRecord) bool {
+		return record.Fingerprint == request.Fingerprint && record.Result.Status == command.StatusApplied
+	}
+	if request.RetryRule == transaction.RetryIfPresent && result.Status != command.StatusApplied && slices.ContainsFunc(records, isSuccess) {
+		return command.Result{Status: command.StatusPartlyReverted}, true, nil
+	} else if found {
 		return result, true, nil
 	}
 	return command.Result{Status: command.StatusPartlyReverted}, lost.containsSlot(request.ID) || lost.containsSlot(makeSlotID(request.ID, 1)), nil
 }
 
-// listPossibleWrites adds keys that stand for the writes of the other shards: one outside every prefix, and one within that
+// listPossibleWrites implements transaction.RetryByHome.
+// It adds keys that stand for the writes of the other shards: one outside every prefix, and one within that
 // of each restore or revert. A transaction is then executed again only if none of those had a prefix.
 func listPossibleWrites(homeWrites []command.Write, rewinds []command.RequestRecord) []command.Write {
 	writes := slices.Clip(homeWrites)

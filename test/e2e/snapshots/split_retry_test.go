@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -120,4 +122,85 @@ func TestRetryAfterRestoreOfOneTagIsPartlyReverted(t *testing.T) {
 	f.RunCommand("restore", path, "--prefix="+string(tag), "--allow-partial-transactions")
 	require.Equal(t, []string{refused}, f.sendPayments(target, payment))
 	require.Equal(t, map[string]string{string(tag) + "/credit": "1"}, f.readKeys(target, ""))
+}
+
+const allowPartialFlag = "--allow-partial-transactions"
+
+// makePayments returns count payments from the keys with payerPrefix to those with payeePrefix.
+func makePayments(count int, payerPrefix, payeePrefix string) (payments []string) {
+	for index := range count {
+		name := fmt.Sprint(payerPrefix, payeePrefix, index)
+		payments = append(payments, fmt.Sprintf("%s %spayer/%s %spayee/%s", name, payerPrefix, name, payeePrefix, name))
+	}
+	return payments
+}
+
+// requireOutcomes requires that each of payments has the expected outcome, and that no key has been added to twice.
+func (f *fixture) requireOutcomes(store *client.Client, expected string, payments []string) {
+	f.T.Helper()
+	for index, outcome := range f.sendPayments(store, payments...) {
+		require.Equal(f.T, expected, outcome, payments[index])
+	}
+	for key, value := range f.readKeys(store, "") {
+		require.Equal(f.T, "1", value, key)
+	}
+}
+
+func TestRetryAfterPrefixRevertFollowsAllItsKeys(t *testing.T) {
+	f := startFixture(t)
+	inside, outside := makePayments(8, "in/", "in/"), makePayments(8, "out/", "out/")
+	split := append(makePayments(8, "in/", "out/"), makePayments(8, "out/", "in/")...)
+	asOf := formatAsOfFlag(f.createSnapshot().GetTime())
+	f.sendPayments(f.store, slices.Concat(inside, outside, split)...)
+	f.RunCommand("revert", "--prefix=in/", asOf, confirmFlag, allowPartialFlag)
+	f.requireOutcomes(f.store, refused, split)
+	f.requireOutcomes(f.store, replayed, outside)
+	require.Empty(t, f.readKeys(f.store, "in/"))
+	f.sendPayments(f.store, inside...)
+	require.Len(t, f.readKeys(f.store, "in/"), 2*len(inside))
+	f.requireOutcomes(f.store, replayed, inside)
+}
+
+// The second execution replaces the receipt of the first, whose credit the last revert brings back.
+func TestRetryFindsRevivedPartOfEarlierExecution(t *testing.T) {
+	f := startFixture(t)
+	payments, before := makePayments(8, "a/", "b/"), formatAsOfFlag(f.createSnapshot().GetTime())
+	f.sendPayments(f.store, payments...)
+	executedOnce := formatAsOfFlag(f.createSnapshot().GetTime())
+	f.RunCommand("revert", "--all-keys", before, confirmFlag)
+	f.sendPayments(f.store, payments...)
+	f.RunCommand("revert", "--all-keys", before, confirmFlag)
+	f.RunCommand("revert", "--prefix=b/", executedOnce, confirmFlag, allowPartialFlag)
+	f.requireOutcomes(f.store, refused, payments)
+}
+
+// Some payments have both keys in one shard of the backup, and so no receipt.
+func TestRetryOfSplitPaymentAfterRestoreIntoMoreShards(t *testing.T) {
+	f := startBackupFixture(t)
+	require.Greater(t, f.store.GetShardCount(), f.targetStore.GetShardCount())
+	payments, path := makePayments(64, "a/", "b/"), t.TempDir()
+	snapshot, err := f.targetStore.CreateSnapshot(f.Context)
+	require.NoError(t, err)
+	f.sendPayments(f.targetStore, payments...)
+	f.target.RunCommand("revert", "--prefix=a/", formatAsOfFlag(snapshot.GetTime()), confirmFlag, allowPartialFlag)
+	f.target.RunCommand("backup", path)
+	f.RunCommand("restore", path)
+	f.requireOutcomes(f.store, refused, payments)
+}
+
+func TestRestoreOfBackupFromBeforeMultiTagTransactionsSplitsNone(t *testing.T) {
+	f, path := startFixture(t), t.TempDir()
+	payments := makePayments(8, "a/", "b/")
+	for _, payment := range payments {
+		_, err := f.store.Put(f.Context, []byte(strings.Fields(payment)[1]), []byte("0"))
+		require.NoError(t, err)
+	}
+	f.RunCommand("backup", path)
+	f.sendPayments(f.store, payments...)
+	f.RequireRefusal(1, "multi-tag transactions", "restore", path, "--prefix=absent/")
+	f.RequireRefusal(1, "multi-tag transactions", "restore", path, "--overwrite")
+	f.RunCommand("restore", path, "--overwrite", allowPartialFlag)
+	expected := f.readKeys(f.store, "")
+	require.Equal(t, []string{refused}, slices.Compact(f.sendPayments(f.store, payments...)))
+	require.Equal(t, expected, f.readKeys(f.store, ""))
 }

@@ -8,13 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 )
 
-func TestKnownIssueRevertedRestoreRefusesRetryOfTransfer(t *testing.T) {
+func TestRetryOfTransferReplaysAfterRevertedRestore(t *testing.T) {
 	counts := runChild(t, 1, "-script=retry-after-reverted-restore").Counts
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, counts["partly reverted transfer"]) })
+	assert.Zero(t, counts["partly reverted transfer"])
 }
 
 // retryAfterRevertedRestore executes a transfer before and after a restore, reverts to the first execution, and retries.

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
@@ -24,6 +25,7 @@ func (n *Node) GetNextRound() env.Instant                { return n.Now }
 func (n *Node) GetWallTime() time.Time                   { return time.Unix(0, int64(n.Now)) }
 func (n *Node) GetStateID() base.StateID                 { return 1 }
 func (n *Node) GetShardCount() int                       { return 4 }
+func (n *Node) GetClusterVersion() version.Version       { return version.Latest }
 func (n *Node) GetMaxWriteStall() time.Duration          { return 10 * time.Second }
 func (n *Node) GetLayout(base.ShardID) *topology.Layout  { return &topology.Layout{Peer} }
 func (n *Node) IsReachable(base.NodeID) bool             { return true }

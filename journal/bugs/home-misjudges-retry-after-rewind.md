@@ -1,0 +1,15 @@
+# The home misjudged retries after a restore or a revert
+
+**Found by** a model-run independent test.
+
+**How it showed.** After a revert by prefix, 100 of 100 retries of whole or absent transfers failed with `partly_reverted`. After a further restore into twice the shards, 24 of 200 split transfers credited their payee again.
+
+**Cause.** The home guessed the keys of the other shards, and those read their receipts only after a recovery or a restore.
+
+**Fix.** Each shard judges its own keys ([design](../design/retries-after-rewinds.md)).
+
+**Elsewhere.** `restore --overwrite` of a backup from before the transaction kept its extra key, which the retry added to again. A second execution replaced the receipt of the first, so a retry failed after a revert to the first.
+
+**Tests.** `TestRetryAfterPrefixRevertFollowsAllItsKeys`, `TestRetryOfSplitPaymentAfterRestoreIntoMoreShards`, `TestRetryFindsRevivedPartOfEarlierExecution` and `TestRetryOfTransferReplaysAfterRevertedRestore`. The bank's checker no longer accepts `partly_reverted` after a revert of one ledger.
+
+**Cost.** The retry of a removed transaction takes a second attempt, which prepares the home first.
