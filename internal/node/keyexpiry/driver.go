@@ -22,8 +22,8 @@ const (
 	maxExpiryPassTickCount = 10 * minExpiryPassTickCount
 	minExpiryStepsPerTick  = 5
 
-	// A step removes up to twice the keys that have got a deadline since the last pass, so that it outruns any load. A
-	// backlog also gets minExpiryStepKeyCount keys, and a share of a credit that grows with each tick.
+	// A step removes up to twice the keys that have got a deadline since the last pass, so that it outruns any load. It
+	// also gets minExpiryStepKeyCount keys. The shards that reach this limit share a credit that grows with each tick.
 	minExpiryStepKeyCount = 16
 	maxExpiryStepKeyCount = 1 << 17
 	expiryCreditPerTick   = 500
@@ -76,6 +76,7 @@ type Leadership struct {
 	isListingDueKeys bool
 	isClockStarted   bool
 	isStampQueued    bool
+	isBacklogQueued  bool
 }
 
 // Driver paces the expiry steps of a node.
@@ -91,6 +92,8 @@ type Driver struct {
 	unpaidStepCount int
 	// stampQueue has the shards that need a step without a due key, oldest first.
 	stampQueue []base.ShardID
+	// backlogQueue has the shards whose last step has left due keys, oldest first.
+	backlogQueue []base.ShardID
 }
 
 // NewDriver returns the driver for the replicas of host, whose applied state is in store.
@@ -124,23 +127,51 @@ func (d *Driver) RunTick() {
 		case r.GetLeadership() == nil:
 			d.store.PollExpiry(r.GetShard(), 0, d.host.GetMonotonicReading())
 		default:
-			d.maybeStartStep(r, false)
+			d.maybeStartStep(r, false, 0)
 		}
 	}
 	for stepCount := maxStepCount; stepCount > 0 && len(d.stampQueue) > 0; d.stampQueue = d.stampQueue[1:] {
 		if r := d.host.FindReplica(d.stampQueue[0]); r != nil && r.GetLeadership() != nil {
 			r.GetLeadership().isStampQueued = false
-			if d.maybeStartStep(r, true) {
+			if d.maybeStartStep(r, true, 0) {
 				stepCount--
 			}
 		}
 	}
+	d.startBacklogSteps()
+}
+
+// startBacklogSteps spends the credit. Each step gets enough of it to fill a command.
+func (d *Driver) startBacklogSteps() {
+	for count := len(d.backlogQueue); count > 0 && d.credit >= maxExpirationKeyCount; count-- {
+		r := d.host.FindReplica(d.backlogQueue[0])
+		if d.backlogQueue = d.backlogQueue[1:]; r == nil || r.GetLeadership() == nil {
+			continue
+		}
+		if r.GetLeadership().isBacklogQueued = false; isStepRunning(r) {
+			d.queueBacklog(r)
+		} else {
+			d.maybeStartStep(r, false, max(d.credit/count, maxExpirationKeyCount))
+		}
+	}
+}
+
+func (d *Driver) queueBacklog(r Replica) {
+	if l := r.GetLeadership(); !l.isBacklogQueued {
+		l.isBacklogQueued, d.backlogQueue = true, append(d.backlogQueue, r.GetShard())
+	}
+}
+
+func isStepRunning(r Replica) bool {
+	l := r.GetLeadership()
+	return l.isListingDueKeys || r.GetGroup().GetAppliedMeta().Index < l.expirationIndex
 }
 
 // maybeStartStep adds a shard that needs only a stamp to stampQueue, unless isStampTurn says that it has just left that queue.
-func (d *Driver) maybeStartStep(r Replica, isStampTurn bool) (isStarted bool) {
+// The step may remove creditCount further keys.
+func (d *Driver) maybeStartStep(r Replica, isStampTurn bool, creditCount int) (isStarted bool) {
 	l := r.GetLeadership()
-	if l.isListingDueKeys || r.GetGroup().GetAppliedMeta().Index < l.expirationIndex {
+	if isStepRunning(r) {
 		return false
 	}
 	schedule, hasDeadline := d.store.PollExpiry(r.GetShard(), r.GetGroup().GetTerm(), d.host.GetMonotonicReading())
@@ -166,7 +197,7 @@ func (d *Driver) maybeStartStep(r Replica, isStampTurn bool) (isStarted bool) {
 		}
 		return false
 	}
-	freeCount, creditCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount), d.credit/2
+	freeCount := min(minExpiryStepKeyCount+2*schedule.AddedCount, maxExpiryStepKeyCount)
 	l.isListingDueKeys = true
 	d.credit -= creditCount
 	var keys []command.DueKey
@@ -180,10 +211,15 @@ func (d *Driver) maybeStartStep(r Replica, isStampTurn bool) (isStarted bool) {
 			keys = nil
 		}
 		d.credit += creditCount - max(len(keys)-freeCount, 0)
-		d.unpaidStepCount += min(len(keys), 1)
+		if creditCount == 0 {
+			d.unpaidStepCount += min(len(keys), 1)
+		}
 		if (len(keys) > 0 || (hasDeadline || needsClock) && needsStamp && isStampTurn) && r.GetLeadership() == l && r.CanProposeExpiration() {
 			d.proposeExpirations(r, keys)
 			d.queueLockedKeys(r, keys)
+			if len(keys) == freeCount+creditCount {
+				d.queueBacklog(r)
+			}
 		}
 	})
 	return true

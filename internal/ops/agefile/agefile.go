@@ -23,6 +23,9 @@ const magic = "age-encryption.org/"
 // ErrWrongKey reports an encrypted file that none of the identities can read.
 var ErrWrongKey = errors.New("the file is encrypted, and needs --decrypt-with FILE with the identity of one of its recipients")
 
+// errEmptyFile refuses what an interrupted writer leaves before its header. A plain file needs no identity.
+var errEmptyFile = errors.New("the file is empty, expected an encrypted one for --decrypt-with")
+
 // Recipients are public keys. Without any, a file is not encrypted.
 type Recipients []age.Recipient
 
@@ -104,6 +107,9 @@ func classifyError(err error) error {
 func (i Identities) NewReader(file io.Reader) io.Reader {
 	return lazyReader(sync.OnceValues(func() (io.Reader, error) {
 		buffered := bufio.NewReader(file)
+		if _, err := buffered.Peek(1); len(i) > 0 && errors.Is(err, io.EOF) {
+			return nil, errEmptyFile
+		}
 		if !IsEncrypted(buffered) {
 			return buffered, nil
 		}
@@ -134,7 +140,9 @@ func (open lazyReader) Read(buffer []byte) (int, error) {
 // OpenSection is NewReader for a regular file, from offset on.
 func (i Identities) OpenSection(file *os.File, offset int64) (*io.SectionReader, error) {
 	start := make([]byte, len(magic))
-	if _, err := file.ReadAt(start, offset); err != nil || string(start) != magic {
+	if size, err := file.ReadAt(start, offset); len(i) > 0 && size == 0 && errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: %w", file.Name(), errEmptyFile)
+	} else if err != nil || string(start) != magic {
 		return io.NewSectionReader(file, offset, math.MaxInt64-offset), nil //nolint:nilerr // The first read repeats the error.
 	}
 	info, err := file.Stat()

@@ -18,6 +18,8 @@ const (
 	termsPerGeneration  = uint64(base.VersionsPerGeneration/base.VersionsPerTerm) + 1
 	// skippedTermCount passes the versions that a cluster issues through laterPromotionCount promotions.
 	skippedTermCount = (laterPromotionCount + 1) * termsPerGeneration
+	// laterRestoreTermCount lets a chain of 16 restores into new clusters follow any restore in place.
+	laterRestoreTermCount = 16 * (skippedTermCount + termsPerGeneration)
 	// targetOffsetCount is the number of terms over which the targets of simultaneous restores are spread. Restores that
 	// are fewer seconds apart have no order.
 	targetOffsetCount = 100
@@ -30,7 +32,8 @@ var ErrNotInSync = errors.New("the backup of another cluster raises the versions
 // snapshot is restored.
 func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	newest := whole.getNewest().manifest
-	if newest.ClusterID == formatClusterID(r.replaced.Cluster) && newest.Generation <= uint32(r.replaced.Generation) && r.KnownVersion == 0 {
+	isInPlace := newest.ClusterID == formatClusterID(r.replaced.Cluster)
+	if isInPlace && newest.Generation <= uint32(r.replaced.Generation) {
 		if isBehind, err := r.isTargetBehind(ctx, newest); err != nil || !isBehind {
 			return err // The source cluster itself continues above all its versions.
 		}
@@ -44,6 +47,10 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 	}
 	if r.floorTerm, err = computeFloorTerm(newest, max(r.KnownVersion, recordedVersion)); err != nil {
 		return err
+	}
+	if isInPlace && r.KnownVersion != 0 && uint64(r.floorTerm)+laterRestoreTermCount > adminpb.MaxRestoreTerm {
+		return fmt.Errorf("a raise above known version=%d would leave too few versions to restore this cluster's later backups; "+
+			"omit --known-version, which a restore into the backup's own cluster needs only if another cluster has continued it", r.KnownVersion)
 	}
 	if !r.AllowAsync && r.comparesTarget() {
 		if err := r.checkEmpty(ctx, nil); errors.Is(err, ErrNotEmpty) {
@@ -62,14 +69,14 @@ func (r *restorer) planVersions(ctx context.Context, whole *chain) error {
 }
 
 // isTargetBehind reports whether a shard of the target may issue lower versions than the cluster of m, which has the
-// target's cluster ID. A cluster that starts from copies of all its disks keeps that ID.
+// target's cluster ID, or than that of r.KnownVersion. A cluster that starts from copies of all its disks keeps that ID.
 func (r *restorer) isTargetBehind(ctx context.Context, m *manifest) (bool, error) {
 	if len(m.Shards) != len(r.plans) {
 		return true, nil
 	}
 	var floorVersion base.Version
-	if r.hasLostSnapshot(ctx, m.getSnapshot()) {
-		floorTerm, err := computeFloorTerm(m, 0)
+	if r.KnownVersion != 0 || r.hasLostSnapshot(ctx, m.getSnapshot()) {
+		floorTerm, err := computeFloorTerm(m, r.KnownVersion)
 		if err != nil {
 			return false, err
 		}

@@ -289,6 +289,7 @@ func TestEncryptedExportImports(t *testing.T) {
 	f.RequireRefusal(2, "needs --decrypt-with", "import", path)
 	f.RequireRefusal(2, "needs --decrypt-with", "import", path, f.wrongKey)
 	f.RequireRefusal(2, "nothing was imported", "import", writeFile(t, export[:len(export)-1]), f.decrypt)
+	f.RequireRefusal(2, "the file is empty", "import", writeFile(t, ""), f.decrypt)
 	f.RequireRefusal(2, "expected one public key", "export", "--encrypt-to=age1x")
 	require.Empty(t, f.readKeys())
 	f.RunCommand("import", path, f.decrypt)
@@ -302,6 +303,7 @@ func TestEncryptedExportImports(t *testing.T) {
 	}
 	require.ErrorContains(t, importFromPipe(export[:len(export)-1]), "exit status 2")
 	require.Empty(t, f.readKeys())
+	require.Error(t, importFromPipe(""))
 	require.NoError(t, importFromPipe(export))
 	require.Equal(t, expected, f.readKeys())
 }

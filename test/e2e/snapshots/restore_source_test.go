@@ -1,6 +1,7 @@
 package snapshots_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/server/adminpb"
 )
 
 // restartServers calls changeDisk for each node and controller while all are down.
@@ -50,6 +52,19 @@ func TestRestoreRaisesVersionsOfCopiedDisksThatHavePassedBackup(t *testing.T) {
 	require.Greater(t, restoredVersion, backupVersion+3*uint64(base.VersionsPerGeneration))
 	f.RunCommand("restore", path, "--overwrite")
 	require.Less(t, f.issueVersion("lease"), restoredVersion+uint64(base.VersionsPerGeneration), "a repetition raises no version")
+}
+
+func TestRestoresInPlaceLeaveVersionsForLaterBackups(t *testing.T) {
+	f := startSmallFixture(t, 1)
+	path := f.backUpKeys()
+	f.RunCommand("restore", path, "--overwrite", "--known-version=1")
+	raisedVersion := f.issueVersion("lease")
+	f.RunCommand("restore", path, "--overwrite", "--known-version=1")
+	require.Less(t, f.issueVersion("lease"), raisedVersion+uint64(base.VersionsPerGeneration), "a repetition raises no version")
+
+	lateVersion := base.ComputeVersion(adminpb.MaxRestoreTerm, 0) - 8*base.VersionsPerGeneration
+	f.RequireRefusal(1, "omit --known-version", "restore", path, "--overwrite", fmt.Sprint("--known-version=", lateVersion))
+	f.RunCommand("backup", "verify", f.backUpKeys())
 }
 
 func TestLimitBackupMissesLaterRaiseOfVersions(t *testing.T) {

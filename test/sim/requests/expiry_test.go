@@ -256,3 +256,24 @@ func TestExpiryWithoutArbiterBlocksNoReadOfOtherKeys(t *testing.T) {
 		})
 	}
 }
+
+// Every shard has a due key in each pass, and the one with the backlog is the last of its tick.
+func TestBacklogOfOneShardGetsCreditOfNode(t *testing.T) {
+	t.Parallel()
+	const shardCount, busyShard, keyCount, ttl = 400, 399, 1500, 3 * time.Second
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: shardCount, NodeCount: 2, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		var puts []*sim.Operation
+		for index := range keyCount {
+			puts = append(puts, c.NewExpiringPut(busyShard, index, ttl))
+		}
+		c.RunOperations(time.Second, puts...)
+		require.Greater(t, c.CountExpiringKeys(busyShard), 400) // It counts one page, which has late keys too.
+		for end := c.GetTime() + ttl + 5*time.Second; c.GetTime() < end; c.RunFor(time.Second) {
+			for shard := range base.ShardID(busyShard) {
+				c.SubmitAttempt(c.FindLeader(shard), c.NewExpiringPut(shard, int(c.GetTime()/time.Second)%sim.KeyCount, time.Second))
+			}
+		}
+		require.Zero(t, c.CountExpiringKeys(busyShard))
+	})
+}
