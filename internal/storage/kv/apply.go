@@ -216,20 +216,10 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	if b.command.ReplayOnly != nil {
 		return command.Result{Status: command.StatusRecoveryTokenChanged}, nil
 	}
-	var largeValueVersions map[string]base.Version // A repeated condition must not read such a value again.
 	for index, condition := range b.command.Conditions {
-		if known, isKnown := largeValueVersions[string(condition.Key)]; isKnown && known == condition.Version {
-			continue
-		}
 		current, err := b.readVersion(handle, condition.Key)
 		if err != nil {
 			return command.Result{}, err
-		}
-		if len(b.record) > maxCachedSize {
-			if largeValueVersions == nil {
-				largeValueVersions = map[string]base.Version{}
-			}
-			largeValueVersions[string(condition.Key)] = current
 		}
 		if current != condition.Version {
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
@@ -284,11 +274,8 @@ func (b *Batch) readVersion(handle *shardHandle, key []byte) (base.Version, erro
 
 // readHeader returns the zero value for an absent key.
 func (b *Batch) readHeader(handle *shardHandle, key []byte) (schema.Value, error) {
-	record, err := b.readCachedRecord(handle, key)
-	if err != nil {
-		return schema.Value{}, err
-	}
-	return schema.DecodeHeader(b.key, record)
+	header, _, err := b.readHeaderAndSize(handle, key)
+	return header, err
 }
 
 // readCachedRecord is readRecord for a key of the user. It caches the record, because a write of the key usually follows, and

@@ -24,6 +24,7 @@ type Batch struct {
 	shards     []*shardHandle // changed by this batch
 	// knownRecords caches what conditions and Prefetch have read. A change in writes takes precedence.
 	knownRecords engine.ChangeList
+	largeHeaders largeHeaders
 	lastLookup   lookupResult
 	// entry is the command that is being applied, and epoch is its epoch.
 	entry raft.Entry
@@ -157,6 +158,7 @@ func (b *Batch) Commit() error {
 	}
 	b.shards, b.entry = b.shards[:0], raft.Entry{}
 	b.knownRecords.Reset()
+	b.largeHeaders = nil
 	return nil
 }
 

@@ -3,13 +3,16 @@ package kv
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
 func TestSmallWritesOverLargeValuesKeepBatchBounded(t *testing.T) {
@@ -90,4 +93,53 @@ func TestConditionsKeepCacheBounded(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	requireSnapshotKeys(t, store, 1, keyCount)
 	requireSnapshotKeys(t, store, 2, 0)
+}
+
+// copyCounter counts the bytes that lookups return.
+type copyCounter struct {
+	engine.Engine
+	copiedSize int
+}
+
+func (c *copyCounter) GetRecord(key, buffer []byte) (engine.Record, error) {
+	record, err := c.Engine.GetRecord(key, buffer)
+	c.copiedSize += len(record)
+	return record, err
+}
+
+func (c *copyCounter) ReadValue(key []byte, record engine.Record, buffer []byte) ([]byte, error) {
+	value, err := c.Engine.ReadValue(key, record, buffer)
+	c.copiedSize += len(value)
+	return value, err
+}
+
+func TestRepeatedKeyDoesNotCopyLargeValueAgain(t *testing.T) {
+	const repeatCount, valueSize = 500, 100 << 10
+	puts, deletion := makeLargePuts(1, valueSize)
+	key, version := deletion.Writes[0].Key, base.ComputeVersion(1, 1)
+	for name, test := range map[string]struct {
+		commands []command.Command
+		expected command.Status
+	}{
+		"writes": {[]command.Command{{Writes: slices.Repeat(deletion.Writes, repeatCount)}}, command.StatusApplied},
+		"conditions": {[]command.Command{{
+			Conditions: slices.Repeat([]command.Condition{{Key: key, Version: version}}, repeatCount), Writes: deletion.Writes,
+		}}, command.StatusApplied},
+		"failed conditions": {
+			slices.Repeat([]command.Command{{Conditions: []command.Condition{{Key: key}}, Writes: deletion.Writes}}, repeatCount), command.StatusConditionFailed,
+		},
+		"additions": {slices.Repeat([]command.Command{{Writes: []command.Write{{Key: key, Add: &command.Addition{}}}}}, repeatCount), command.StatusNotInteger},
+		"condition after a write": {
+			[]command.Command{deletion, {Conditions: []command.Condition{{Key: key}}, Writes: deletion.Writes}}, command.StatusApplied,
+		},
+	} {
+		counter, entries := &copyCounter{Engine: newTestEngine()}, []raft.Entry{}
+		batch, results := buildStore(t, counter, Options{}, 0, puts).NewBatch(), make([]command.Result, len(test.commands))
+		for index := range test.commands {
+			entries = append(entries, raft.Entry{Index: base.LogIndex(2 + index), Term: 1, Epoch: 1, Data: command.AppendCommand(nil, &test.commands[index])})
+		}
+		require.NoError(t, batch.Apply(0, entries, results), name)
+		require.Equal(t, test.expected, results[len(results)-1].Status, name)
+		assert.Less(t, counter.copiedSize, 3*valueSize, name)
+	}
 }

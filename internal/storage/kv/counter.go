@@ -62,7 +62,11 @@ func (b *Batch) readCounterAfter(handle *shardHandle, previous int, key []byte, 
 	}
 }
 
+// readCounter omits the body of a large value, which is no integer either way.
 func (b *Batch) readCounter(handle *shardHandle, key []byte) (schema.Value, error) {
+	if header, isLarge, err := b.readHeaderAndSize(handle, key); isLarge || err != nil {
+		return header, err
+	}
 	stored, err := b.readData(handle, key)
 	if err != nil || len(stored) == 0 {
 		return absentCounter, err
