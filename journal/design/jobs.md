@@ -47,3 +47,4 @@ The whole restore of the last row takes 3.4 to 4.8 s, and 3.2 to 3.4 s in versio
 On real processes at a load average of 50 on 32 cores, a restore of 500,000 keys with their IDs stalled a put for 19 s before, and for 12 s with the prefetch.
 The lock stays linear (`TestKnownIssueImportOfRequestIDsLocksShard`). Ending it before the IDs are installed needs an index of the staged IDs that each write consults, and steps between
 other commands. Exports, salvage and the change feed all rely on a job being one entry, so that was not built.
+From version 6 on, gets and scans outside the job's prefix continue (`TestRunningJobRefusesOnlyReadsOfItsPrefix`), because no step changes their keys. Only writes still wait.

@@ -59,11 +59,14 @@ func (s *Shard) RefusesRequest(request *command.Request) bool {
 	switch {
 	case !s.isLocked && s.prepared == nil, command.GetJobOperation(request.Command) != 0:
 		return false
+	case request.Command == nil: // The store refuses a read that meets a later job.
+		jobs, _ := s.leadership.GetJobs()
+		return jobs.LocksQuery(&request.Query)
 	case s.isLocked:
 		return true
-	default: // The store refuses a read.
+	default:
 		var decoded command.Command
-		return request.Command != nil && command.DecodeCommand(request.Command, &decoded) == nil && s.prepared.job.OverlapsCommand(&decoded)
+		return command.DecodeCommand(request.Command, &decoded) == nil && s.prepared.job.OverlapsCommand(&decoded)
 	}
 }
 

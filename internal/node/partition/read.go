@@ -176,7 +176,8 @@ func (r *replica) receivePage(read *pendingRead) {
 		read.endWithFailure(command.CodeNotLeader) // The client retries until an intact replica leads.
 		return
 	}
-	if read.isLocked || read.index < r.leadership.lastStepIndex { // A step may have run during the lookup.
+	// A step may have run during the lookup.
+	if read.isLocked || read.index < r.leadership.lastStepIndex && (jobReplica{r}).GetJobs().MayHaveChanged(&read.query, read.index) {
 		read.endWithFailure(command.CodeNotServing)
 		return
 	}

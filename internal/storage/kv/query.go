@@ -43,8 +43,11 @@ func (s *Store) QueryThrough(reader engine.Reader, shard base.ShardID, query *co
 	if err := record.checkExists(); err != nil {
 		return command.Page{}, err
 	}
-	if prepared := record.jobs.FindPreparedJob(); prepared != nil && prepared.OverlapsQuery(query) {
+	if record.jobs.LocksQuery(query) {
 		return command.Page{}, ErrShardLocked
+	}
+	if query.Kind != command.QueryWorkList { // A running job changes no key outside its prefix.
+		record.jobs = nil
 	}
 	page, err := pastReader{reader, record, base.MaxEpoch}.runQuery(query)
 	return page, s.damage.observeError(shard, err)

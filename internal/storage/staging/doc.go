@@ -10,8 +10,8 @@
 //
 // Guarantees:
 //   - The Table and the parts of a shard are a function of its log. Images and checksums include them.
-//   - A job equals one entry at its commit. Every step writes with the epoch of that entry, and no other command changes
-//     or reads a key until the last step. A read of a snapshot that has the commit fails until then.
+//   - A job equals one entry at its commit. Every step writes with the epoch of that entry, and until the last step no other
+//     command changes a key, and no query reads one with the job's prefix. A read of a snapshot that has the commit fails until then.
 //   - A log with the commit has all parts. So each successor of its leader, also after a promotion or a forced recovery,
 //     ends the job with the same result. A log without the commit has none of the job's writes.
 //   - A job that fails its validation has changed no key.

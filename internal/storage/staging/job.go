@@ -126,8 +126,8 @@ func (j *Job) OverlapsCommand(c *command.Command) bool {
 		slices.ContainsFunc(c.DueKeys, func(due command.DueKey) bool { return j.hasKey(due.Key) })
 }
 
-// OverlapsQuery reports whether query may return a key with j.Prefix.
-func (j *Job) OverlapsQuery(query *command.Query) bool {
+// overlapsQuery reports whether query may return a key with j.Prefix, which is empty unless j is a command.JobRewind.
+func (j *Job) overlapsQuery(query *command.Query) bool {
 	return j.hasKey(query.Key) || query.Kind != command.QueryGet && strings.HasPrefix(j.Prefix, string(query.Key))
 }
 

@@ -75,6 +75,30 @@ func (t *Table) FindLockingJob() (Job, bool) {
 	return t.findFirst(func(job *Job) bool { return job.IsRunning() || job.Phase == PhasePrepared })
 }
 
+// LocksQuery reports whether a running or a prepared job may change the result of query.
+func (t *Table) LocksQuery(query *command.Query) bool {
+	for job := range t.IterateActiveJobs {
+		if job.Phase != PhaseStaging && job.overlapsQuery(query) {
+			return true
+		}
+	}
+	return false
+}
+
+// MayHaveChanged reports whether a job may have changed the result of query since the entry with index. If several have had
+// an entry since then, t may have forgotten a further one.
+func (t *Table) MayHaveChanged(query *command.Query, index base.LogIndex) bool {
+	count := 0
+	for jobs := t.ListJobs(); len(jobs) > 0; jobs = jobs[1:] {
+		if job := &jobs[0]; job.LastIndex > index && job.Phase != PhaseStaging && job.Kind != command.JobDecision {
+			if count++; count > 1 || query.Kind == command.QueryWorkList || job.overlapsQuery(query) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // FindOutcome returns the epoch in which decision was committed, or zero if it is aborted. The table must be that of
 // command.DecisionShard at decision.Version or later.
 func (t *Table) FindOutcome(decision command.Decision) (decisionEpoch base.Epoch, isKnown bool) {

@@ -293,9 +293,10 @@ func TestShardsKeepTheirOrderBetweenApplyQueues(t *testing.T) {
 	})
 }
 
-// The duration of the lock is proportional to the number of steps.
-func TestKnownIssueImportOfRequestIDsLocksShard(t *testing.T) {
+// runRequestImportTest calls script while a restore of the prefix "restored" installs request IDs.
+func runRequestImportTest(t *testing.T, script func(s *simtest.ReconciledShard)) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		s.CommitTransaction(s.MakePut("other0", 1))
 		const partCount = 120
 		writer := command.JobWriter{ID: 1}
 		runJobCommand(s, &command.JobCommand{
@@ -308,10 +309,31 @@ func TestKnownIssueImportOfRequestIDsLocksShard(t *testing.T) {
 			part := &command.RewindPart{ComparedEpoch: comparedEpoch, Requests: []command.RequestRecord{record}}
 			runJobCommand(s, writer.MakeStage(command.AppendRewindPart(nil, part), false))
 		}
+		s.FindLeader(0).DiskLatency = 100 * time.Millisecond
 		commitUntilStep(s, writer.MakeCommit(), partCount-1)
-		code := simtest.RunAttempt(s.Cluster, s.NewRead(0, command.Query{Kind: command.QueryGet, Key: s.MakeKey("other0")}))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code, "a get outside the prefix") })
+		script(s)
+		jobs, _ := s.FindLeader(0).GetNode().GetStore().GetJobs(0)
+		require.True(t, jobs.IsLockedAt(base.MaxEpoch), "the job has ended before the script")
+		s.FindLeader(0).DiskLatency = 0
 		s.RunFor(time.Second)
 		require.Equal(t, command.StatusApplied, runJobCommand(s, writer.MakeCommit()).Status)
+	})
+}
+
+func TestRunningJobRefusesOnlyReadsOfItsPrefix(t *testing.T) {
+	runRequestImportTest(t, func(s *simtest.ReconciledShard) {
+		get := s.NewRead(0, command.Query{Kind: command.QueryGet, Key: s.MakeKey("other0")})
+		require.Equal(t, command.CodeOK, simtest.RunAttempt(s.Cluster, get))
+		for _, query := range []command.Query{{Kind: command.QueryGet, Key: s.MakeKey("restored0")}, {Kind: command.QueryScan, Key: s.MakeKey("re")}} {
+			require.Equal(t, command.CodeNotServing, simtest.RunAttempt(s.Cluster, s.NewRead(0, query)))
+		}
+	})
+}
+
+// The duration of the lock is proportional to the number of steps.
+func TestKnownIssueImportOfRequestIDsLocksShard(t *testing.T) {
+	runRequestImportTest(t, func(s *simtest.ReconciledShard) {
+		code := simtest.RunAttempt(s.Cluster, s.NewPut(0, 0))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code, "a put outside the prefix") })
 	})
 }
