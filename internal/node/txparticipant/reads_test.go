@@ -4,11 +4,13 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/internal/node/txmessage/txtest"
 )
@@ -174,4 +176,17 @@ func TestVoteWaitsForSecondDisk(t *testing.T) {
 	require.Empty(t, s.takeVotes())
 	s.needsPartner, s.Now = false, s.participant.Advance()
 	require.Equal(t, []uint64{20}, s.takeVotes())
+}
+
+// laterPageRead is a page of a scan that has passed testKey.
+type laterPageRead struct{ testRead }
+
+func (*laterPageRead) GetQuery() *command.Query {
+	return &command.Query{Kind: command.QueryScan, Key: testKey[:1], After: []byte("az"), Limit: 1}
+}
+
+func TestKnownIssueScanWaitsForIntentOutsideItsPage(t *testing.T) {
+	require.True(t, newTestShard(t).AdmitRead(&laterPageRead{}))
+	isAdmitted := newTestShard(t, 20).AdmitRead(&laterPageRead{})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAdmitted) })
 }

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // recordEpisodes records count late exchanges from start on, with peerCount peers in turn. It returns the last instant.
@@ -84,4 +86,14 @@ func TestPeakOfSharedFaultDecaysWithinTheBackoff(t *testing.T) {
 	}
 	require.Greater(t, now.Sub(start), timing.FastDetectionBackoff/2)
 	require.Less(t, now.Sub(start), timing.FastDetectionBackoff)
+}
+
+// The queue of a node that lacks CPU time saturates it, although its partners are idle.
+func TestKnownIssueThrottledNodeKeepsLeaderships(t *testing.T) {
+	var throttled, partner Detector
+	now := env.Instant(time.Hour)
+	throttled.ObserveLoad(now, true, true)
+	recordEpisodes(&throttled.slowness, now, 20, 2, partner.slowness.getAnnouncedPeak(now))
+	require.GreaterOrEqual(t, len(throttled.slowness.episodes), minSlowEpisodeCount)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, throttled.slowness.isSlow) })
 }

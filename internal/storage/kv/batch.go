@@ -151,6 +151,7 @@ func (b *Batch) Commit() error {
 	for _, handle := range b.shards {
 		b.writes.DeferRecord(handle)
 		b.store.observeExpiryClock(&handle.clock)
+		b.store.observeCommandEpoch(handle.lastChangeEpoch)
 	}
 	b.lastLookup.isValid = false
 	if err := b.writes.Commit(); err != nil {

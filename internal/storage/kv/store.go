@@ -59,6 +59,8 @@ type Store struct {
 	isFeedEnabled atomic.Bool
 	// mayNeedExpiry is set once the record of any shard needs PollExpiry.
 	mayNeedExpiry atomic.Bool
+	// lastCommandEpoch is the highest lastChangeEpoch that a Batch has committed.
+	lastCommandEpoch atomic.Uint64
 	// archiveReadSize is the next result of TakeArchiveReadSize.
 	archiveReadSize atomic.Int64
 
