@@ -64,10 +64,12 @@ func TestDialerClosesAndRefusesConnectionToRevokedServer(t *testing.T) {
 	require.NoError(t, err)
 	source, address := dialer.GetConfigSource(), startUncheckedServer(t, revoked)
 	connections := dialEachProtocol(t, source, address)
+	for _, conn := range connections { // This fails on a closed connection.
+		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	}
 
 	dialer.RevokeNames([]string{cluster.Nodes[0].Name})
 	for _, conn := range connections {
-		require.NoError(t, conn.SetDeadline(time.Now().Add(20*time.Second)))
 		_, err := conn.Read(make([]byte, 1))
 		require.ErrorContains(t, err, `name="east-1" is revoked`)
 	}
