@@ -92,7 +92,9 @@ func (t *shardTask) exportInstalledPart(installed *kv.InstalledPart, template Wr
 func listReappliedJobWrites(installed *kv.InstalledPart, template Write) ([]Write, error) {
 	reapplied, headerError := command.DecodeReapplication([]byte(installed.Job.Descriptor))
 	part, partError := command.DecodeReapplication(installed.Data)
-	reapplied.Writes, reapplied.Requests = part.Writes, part.Requests
+	if !reapplied.IsRejection { // Its request IDs would count as successes.
+		reapplied.Writes, reapplied.Requests = part.Writes, part.Requests
+	}
 	return listReappliedWrites(reapplied, kv.Effect{Sums: installed.Job.Result.Counters}, template), errors.Join(headerError, partError)
 }
 
