@@ -10,6 +10,6 @@
 
 **Elsewhere.** `resolve` had the same fault for restores, and so had the export of a dropped resolution. A merged export omitted a restore whose request IDs had expired, and now takes it from the shard's jobs.
 
-**Tests.** `TestDroppedRevertReturnsInAllShardsAtOnce`, `TestInterruptedApplyLeavesRevertInAllShardsOrNone`, `TestConflictInOneShardRefusesRewindInAllShards`, `TestRevertWithoutExportOfOneShardDoesNotReturn` and `TestTransfersAroundDroppedRevertsKeepTheirOrder`.
+**Tests.** `TestDroppedRevertReturnsInAllShardsAtOnce`, `TestInterruptedApplyLeavesRevertInAllShardsOrNone`, `TestConflictInOneShardRefusesRewindInAllShards`, `TestRevertWithoutExportOfOneShardDoesNotReturn` and `TestTransfersAroundDroppedRevertsKeepTheirOrder`. The random recoveries fail if one run both applies and refuses a revert.
 
 **Cost.** All shards are locked during the commit, and a run reads its files twice more for each command. The end marker in an export has a second counter.

@@ -53,3 +53,19 @@ func TestPartialEpochsFollowSecondShard(t *testing.T) {
 		}
 	}
 }
+
+// No shard has the original job. A second promotion may have dropped the reapplied one in the second shard.
+func TestReappliedRewindIsPartialUnlessAllShardsHaveIt(t *testing.T) {
+	for name, reapplied := range map[string]*adminpb.InstalledRewind{
+		"revert":  {JobId: uint64(command.MakeReappliedRevertID(20, nil)), ShardCount: 2, TargetEpoch: 10, ComparedEpoch: 20, CommitEpoch: 70},
+		"restore": {JobId: uint64(command.MakeResolvedRestoreID(1)), ShardCount: 2, CommitEpoch: 70},
+	} {
+		var history rewindHistory
+		installed := &adminpb.InstalledRewinds{Rewinds: []*adminpb.InstalledRewind{reapplied}}
+		history.addShard(0, installed)
+		history.addShard(1, &adminpb.InstalledRewinds{})
+		require.Len(t, history.listPartialRewinds(71, 71), 1, name)
+		history.addShard(1, installed)
+		require.Empty(t, history.listPartialRewinds(1, 100), name)
+	}
+}

@@ -64,7 +64,7 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 		a.history = append(a.history, revision{state: partial, startedAt: startedAt, endedAt: s.GetTime()})
 	}
 	if s.DrawChance(0.7) {
-		s.applyExports()
+		s.applyDroppedRewind(maySplitRewind)
 	}
 	if s.areWritesHeld {
 		s.resumeWrites()
@@ -79,6 +79,16 @@ func (s *scenario) runRewindWithDisaster(selected []*account, arguments []string
 		s.historyStartedAt = historyStartedAt
 	}
 	return result
+}
+
+// applyDroppedRewind is applyExports for one restore or revert. Unless the promotion may have split that, no shard may take it back
+// while another refuses it.
+func (s *scenario) applyDroppedRewind(mayBeSplit bool) {
+	const returned, refused = "reapplied write of a revert", "conflict restore_dropped"
+	returnedCount, refusedCount := s.counts[returned], s.counts[refused]
+	if s.applyExports(); !mayBeSplit && s.counts[returned] > returnedCount && s.counts[refused] > refusedCount {
+		s.Failf("I16: dr reconcile apply has put a revert back in only some shards")
+	}
 }
 
 // drawRewindRunner returns a function that runs a restore or a revert, with faults that a repetition overcomes.
