@@ -61,6 +61,18 @@ public final class ClusterTest {
     assert items.size() == keyCount : items.size();
   }
 
+  private static void checkScanBetweenLongestKeys(Client client) {
+    String prefix = "ledger/long/java/x" + "\u00e9".repeat(2037);
+    List<byte[]> keys = IntStream.range(0, 400).mapToObj(index -> String.format("%s%04d", prefix, index).getBytes(UTF_8)).toList();
+    client.runBatch(keys.stream().map(key -> new Transaction().put(key, new byte[1000])).toList(), ReadOptions.DEFAULT);
+    List<Client.Item> items = new ArrayList<>();
+    client.scan(prefix.getBytes(UTF_8), keys.get(0), keys.get(399), ReadOptions.DEFAULT, items::add);
+    assert keys.get(0).length == 4096 && items.size() == 399 : items.size();
+    byte[] dottedKey = "ledger/../. +%&-_~".getBytes(UTF_8);
+    client.put(dottedKey, dottedKey);
+    assert client.get(dottedKey).isPresent();
+  }
+
   private static void checkFeed(Client client) {
     String start = client.createSnapshot();
     byte[] key = makeKey(9999), value = {(byte) 0xff};
@@ -72,6 +84,10 @@ public final class ClusterTest {
       return true;
     });
     assert changes.size() == 2 && changes.get(0).writes().get(0).value()[0] == value[0] && changes.get(1).writes().get(0).value() == null : changes;
+    List<Feed.Batch> batches = new ArrayList<>();
+    client.readFeed(new Feed.Options(key, null, null, null, false), batch -> !batches.add(batch));
+    client.readFeed(new Feed.Options(key, batches.get(0).cursor(), null, null, false), batch -> !batches.add(batch));
+    assert batches.size() == 2 && batches.stream().allMatch(batch -> batch.changes().isEmpty()) : batches;
   }
 
   private static void checkRefusals(Client client, Client distrustful) {
@@ -91,6 +107,7 @@ public final class ClusterTest {
     checkBatchesAndSnapshots(client);
     Client.WriteResult transfer = client.commit(new Transaction().add(makeKey(1), -1).add(makeKey(2), 1));
     assert transfer.version() == 0 && transfer.counters().isEmpty() && transfer.parts().get(0).version() > 0 : transfer;
+    checkScanBetweenLongestKeys(client);
     checkFeed(client);
     checkRefusals(client, connectClient(arguments[0], arguments[1], false));
   }

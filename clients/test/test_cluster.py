@@ -36,6 +36,13 @@ class ClusterTest(unittest.TestCase):
             self.assertEqual(b"5", client.run_batch([keys[0]], snapshot=snapshot)[0].value)
             self.assertEqual(keys, [item.key.decode() for item in client.scan("ledger/python/", snapshot=snapshot)])
 
+    def test_scan_between_longest_binary_keys(self):
+        with connect_client() as client:
+            prefix = b"ledger/long/python/".ljust(4092, b"\xff")
+            keys = [prefix + b"%04d" % index for index in range(400)]
+            client.run_batch([Transaction().put(key, bytes(1000)) for key in keys])
+            self.assertEqual(399, sum(1 for _ in client.scan(prefix, start=keys[0], end=keys[-1])))
+
     def test_parts(self):
         with connect_client() as client:
             result = client.commit(Transaction().add("ledger/{payer}", -1).add("ledger/{payee}", 1))
@@ -52,6 +59,9 @@ class ClusterTest(unittest.TestCase):
             self.assertCountEqual(
                 [("request", b"ledger/feed/\xff", b"", None), ("request", b"ledger/feed/{t}", None, 2), ("sums", b"ledger/feed/{t}", b"2", None)],
                 [(change.cause, write.key, write.value, write.add) for batch in batches for change in batch.changes for write in change.writes])
+            first = next(client.read_feed("ledger/feed/"))
+            self.assertEqual([], first.changes)
+            self.assertEqual([], next(client.read_feed("ledger/feed/", cursor=first.cursor)).changes)
             with self.assertRaisesRegex(TwinkvError, "forbidden"):
                 next(client.read_feed("foreign"))
 

@@ -1,5 +1,6 @@
 """Runs both clients against a server whose feeds break in every way, and requires each change once."""
 
+import itertools
 import json
 import sqlite3
 import subprocess
@@ -40,38 +41,45 @@ EXPECTED_WORDS = ["a@1", "b+c@2", "rollback@1", "reset@3", "snapshot_expired"]
 class FeedHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         _, body, hangs = RESPONSES[len(self.server.starts)]
-        self.server.starts += [f"{name}={value}" for name, value in parse_qsl(urlsplit(self.path).query) if name in ("cursor", "snapshot")]
+        self.server.starts.append("".join(f"{name}={value}" for name, value in parse_qsl(urlsplit(self.path).query) if name in ("cursor", "snapshot")))
         self.send_response(200)
         self.end_headers()
         self.wfile.write(body.encode())
         if hangs:
             self.rfile.read()
 
+    def do_POST(self):
+        self.server.snapshot_count += 1
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"snapshot": "start", "time": ""}).encode())
+
     def log_message(self, *_):
         pass
 
 
-def read_in_python(url):
+def read_in_python(url, snapshot):
     try:
-        for batch in Client([url], call_timeout=3).read_feed(snapshot="start", include_single_site=True):
+        for batch in Client([url], call_timeout=3).read_feed(snapshot=snapshot, include_single_site=True):
             yield "+".join(change.id for change in batch.changes) + "reset" * (batch.reset_prefix is not None) + "rollback" * batch.is_rollback + "@" + batch.cursor
     except TwinkvError as error:
         yield error.code
 
 
-def read_in_java(url):
-    return subprocess.check_output(["java", "FeedDriver", url], text=True).split()
+def read_in_java(url, snapshot):
+    return subprocess.check_output(["java", "FeedDriver", url, snapshot], text=True).split()
 
 
 class FeedTest(unittest.TestCase):
     def test_reconnection(self):
-        for read in read_in_python, read_in_java:
-            with self.subTest(read.__name__), ThreadingHTTPServer(("127.0.0.1", 0), FeedHandler) as server:
-                server.starts = []
+        for read, snapshot in itertools.product([read_in_python, read_in_java], ["start", ""]):
+            with self.subTest(read.__name__, snapshot=snapshot), ThreadingHTTPServer(("127.0.0.1", 0), FeedHandler) as server:
+                server.starts, server.snapshot_count = [], 0
                 threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-                words = list(read(f"http://127.0.0.1:{server.server_port}"))
+                words = list(read(f"http://127.0.0.1:{server.server_port}", snapshot))
                 server.shutdown()
-                self.assertEqual(EXPECTED_WORDS, words)
+                self.assertEqual(["@start"] * (not snapshot) + EXPECTED_WORDS, words)
+                self.assertEqual(int(not snapshot), server.snapshot_count)
                 self.assertEqual([start for start, _, _ in RESPONSES], server.starts)
 
     def test_example_passes_reset_with_expired_snapshot(self):

@@ -44,6 +44,18 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         pass
 
 
+class FirstKeyHandler(ScriptedHandler):
+    """Fails each get of the first key of a batch without a recovery token, as a proxy does."""
+
+    def do_GET(self):
+        if self.path != "/v1/kv/%02":
+            return super().do_GET()
+        status, code = self.server.get_failure
+        self.send_response(status)
+        self.end_headers()
+        return self.wfile.write(json.dumps({"code": code, "outcome": "not-applied"}).encode())
+
+
 def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch):
     transaction = Transaction(if_recovery_token=required_token).add(b"\x01", 1)
     with Client([url], retry_timeout=retry_timeout) as client:
@@ -76,6 +88,16 @@ class RetryTest(unittest.TestCase):
                     self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
                     self.assertEqual(1, len({request["request_id"] for request in server.requests}))
                     self.assertEqual(is_batch * len(results), server.other_count, "a finished operation was repeated")
+
+    def test_first_key_fails_no_other_operation(self):
+        for commit, get_failure in itertools.product([commit_in_python, commit_in_java], [(413, "limit_exceeded"), (503, "no_majority")]):
+            with self.subTest(commit.__name__, get_failure=get_failure), ThreadingHTTPServer(("127.0.0.1", 0), FirstKeyHandler) as server:
+                server.requests, server.responses, server.other_count, server.get_failure = [], ["200"], 0, get_failure
+                threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True))
+                server.shutdown()
+                self.assertEqual(["ok"], results)
+                self.assertEqual([7], [request["if_recovery_token"] for request in server.requests])
 
 
 if __name__ == "__main__":

@@ -55,6 +55,9 @@ func (r route) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
+// maxHTTPHeaderSize covers the URL of a scan with a prefix, both bounds and a cursor for keys of client.MaxKeySize escaped bytes.
+const maxHTTPHeaderSize = 64 << 10
+
 func newHTTPServer(handler http.Handler, logger *slog.Logger, accessLog *access.Log) *http.Server {
 	protection := http.NewCrossOriginProtection()
 	protection.SetDenyHandler(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -65,7 +68,7 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger, accessLog *access.
 		ReadTimeout:    transferTimeout, // It includes the headers, and the wait for a connection's first request.
 		WriteTimeout:   transferTimeout, // writeBody restarts it, and so does package pprof.
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: maxHeaderSize,
+		MaxHeaderBytes: maxHTTPHeaderSize,
 		ErrorLog:       log.New(limitedErrorLog{logger, rate.NewLimiter(errorLogRate, errorLogBurst)}, "", 0),
 	}
 }

@@ -308,7 +308,7 @@ class Client:
 
     def create_snapshot(self) -> str:
         """Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call."""
-        return str(json.loads(self._run_with_retries(lambda: self._send_call("/v1/snapshot", b"", {}))[0])["snapshot"])
+        return self._create_start_batch().snapshot
 
     def scan(
         self, prefix: bytes | str, *, start: bytes | str = b"", end: bytes | str = b"", require_both_sites: bool = False, snapshot: str = "",
@@ -347,12 +347,16 @@ class Client:
     ) -> Iterator[FeedBatch]:
         """Yields each change of a key with prefix once, from cursor, snapshot or now on, and ends with the batch of the snapshot until.
 
-        After a failure it continues from the last batch, at the next endpoint.
+        Without a start, the first batch is empty and has a new snapshot. After a failure it continues from the last batch, at the next endpoint.
         """
         query = {
             "prefix": _convert_to_bytes(prefix), "cursor": cursor, "snapshot": snapshot, "until": until,
             "include_single_site": "true" * include_single_site,
         }
+        start_batch = None
+        if not (cursor or snapshot or until):  # Each connection would otherwise start at its own snapshot.
+            start_batch = self._create_start_batch()
+            query["snapshot"] = start_batch.snapshot
         while True:
             path = "/v1/feed?" + urlencode({name: value for name, value in query.items() if value})
             index, response = self._run_with_retries(lambda: self._open_stream(path))
@@ -360,10 +364,17 @@ class Client:
             with response:  # A forked process opens its own stream.
                 while process_id == os.getpid() and (batch := self._receive_feed_batch(index, response)):
                     query["cursor"], query["snapshot"] = batch.cursor, ""
+                    if start_batch:  # A promotion could take it back until now.
+                        yield start_batch
+                        start_batch = None
                     yield batch
                     if batch.snapshot == until:
                         return
             time.sleep(_FEED_RECONNECT_DELAY_SECONDS)
+
+    def _create_start_batch(self) -> FeedBatch:
+        document = json.loads(self._run_with_retries(lambda: self._send_call("/v1/snapshot", b"", {}))[0])
+        return FeedBatch([], document["snapshot"], document["snapshot"], document["time"], None, False)
 
     def _open_stream(self, path: str) -> tuple[int, http.client.HTTPResponse]:
         """Returns the index of an endpoint, and its response, which owns the connection."""
@@ -412,6 +423,23 @@ class Client:
                 self._read_key(_decode_field("key", document["writes"][0]), {})
             document["if_recovery_token"] = self._recovery_token
 
+    def _assign_batch_tokens(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult]) -> None:
+        """Finishes each transaction whose key is refused. A retry takes the keys in a random order, because a shard may be unavailable."""
+        transactions = [(index, operation) for index, operation in pending.items() if isinstance(operation, Transaction)]
+        if any(results):
+            random.shuffle(transactions)
+        for index, transaction in transactions:
+            try:
+                self._assign_recovery_token(transaction)
+            except _FailedAttempt as failure:
+                if not failure.is_retryable:
+                    results[index] = _make_error(failure.details, transaction)
+                    del pending[index]
+                    continue
+                for pending_index, operation in pending.items():
+                    results[pending_index] = _make_error(failure.details, operation if isinstance(operation, Transaction) else None)
+                raise
+
     def _send_transaction(self, transaction: Transaction) -> WriteResult:
         self._assign_recovery_token(transaction)
         transaction._start_attempt()
@@ -425,16 +453,12 @@ class Client:
 
     def _send_batch(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult], headers: dict[str, str]) -> None:
         """Removes each finished operation from pending, and raises a _FailedAttempt unless that leaves none."""
-        transactions = [operation for operation in pending.values() if isinstance(operation, Transaction)]
-        try:
-            for transaction in transactions:
-                self._assign_recovery_token(transaction)
-        except _FailedAttempt as failure:
-            for index, operation in pending.items():
-                results[index] = _make_error(failure.details, operation if isinstance(operation, Transaction) else None)
-            raise
-        for transaction in transactions:
-            transaction._start_attempt()
+        self._assign_batch_tokens(pending, results)
+        if not pending:
+            return
+        for operation in pending.values():
+            if isinstance(operation, Transaction):
+                operation._start_attempt()
         request = [{"transaction": each._document} if isinstance(each, Transaction) else {"get": _encode_field("key", each)} for each in pending.values()]
         endpoint_index, is_call_retryable = self._endpoint_index, False
         try:

@@ -14,8 +14,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -131,7 +133,13 @@ public final class Client {
 
   /** Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call. */
   public String createSnapshot() {
-    return parseDocument(runWithRetries(() -> sendCall("/v1/snapshot", "", ReadOptions.DEFAULT), null)).get("snapshot").getAsString();
+    return createStartBatch().snapshot();
+  }
+
+  private Feed.Batch createStartBatch() {
+    JsonObject document = parseDocument(runWithRetries(() -> sendCall("/v1/snapshot", "", ReadOptions.DEFAULT), null));
+    String token = document.get("snapshot").getAsString();
+    return new Feed.Batch(List.of(), token, token, document.get("time").getAsString(), null, false);
   }
 
   /** Runs independent operations in one call, and repeats only those that need it. Each result is what get or commit would return or throw. */
@@ -149,7 +157,7 @@ public final class Client {
     } catch (TwinkvException error) {
       pending.forEach((index, operation) -> {
         if (results[index] == null || error.getCode().equals("canceled")) { // Otherwise it has the error of its last attempt.
-          results[index] = new BatchResult(null, null, makeException(error.getDetails().deepCopy(), operation instanceof Transaction found ? found : null));
+          results[index] = makeErrorResult(error.getDetails(), operation);
         }
       });
     }
@@ -174,15 +182,22 @@ public final class Client {
 
   /**
    * Passes each change to visit once, until it returns false or the batch has the snapshot {@code until}. After a failure it continues
-   * from the last batch, at the next endpoint.
+   * from the last batch, at the next endpoint. Without a start, the first batch is empty and has a new snapshot.
    */
   public void readFeed(Feed.Options feedOptions, Predicate<Feed.Batch> visit) {
-    Feed feed = new Feed(feedOptions);
+    // Each connection would otherwise start at its own snapshot.
+    boolean startsNow = feedOptions.cursor() == null && feedOptions.snapshot() == null && feedOptions.until() == null;
+    Feed.Batch startBatch = startsNow ? createStartBatch() : null;
+    Feed feed = new Feed(startsNow ? new Feed.Options(feedOptions.prefix(), null, startBatch.snapshot(), null, feedOptions.includeSingleSite()) : feedOptions);
     while (true) {
       try (LineStream lines = runWithRetries(() -> openStream(feed.makePath()), null)) {
         int index = endpointIndex.get();
         try {
           for (Feed.Batch batch = receiveBatch(feed, lines); ; batch = receiveBatch(feed, lines)) {
+            if (startBatch != null && !visit.test(startBatch)) { // A promotion could take it back until now.
+              return;
+            }
+            startBatch = null;
             if (!visit.test(batch) || batch.snapshot().equals(feedOptions.until())) {
               return;
             }
@@ -278,6 +293,32 @@ public final class Client {
     }
   }
 
+  /** Finishes each transaction whose key is refused. A retry takes the keys in a random order, because a shard may be unavailable. */
+  private void assignBatchTokens(Map<Integer, Operation> pending, BatchResult[] results) throws FailedAttempt, InterruptedException {
+    List<Integer> indexes = new ArrayList<>(pending.keySet());
+    if (results[indexes.get(0)] != null) {
+      Collections.shuffle(indexes);
+    }
+    for (int index : indexes) {
+      if (!(pending.get(index) instanceof Transaction transaction)) {
+        continue;
+      }
+      try {
+        assignRecoveryToken(transaction);
+      } catch (FailedAttempt failure) {
+        if (failure.isRetryable) {
+          pending.forEach((pendingIndex, operation) -> results[pendingIndex] = makeErrorResult(failure.details, operation));
+          throw failure;
+        }
+        results[index] = makeErrorResult(failure.details, pending.remove(index));
+      }
+    }
+  }
+
+  private static BatchResult makeErrorResult(JsonObject details, Operation operation) {
+    return new BatchResult(null, null, makeException(details.deepCopy(), operation instanceof Transaction transaction ? transaction : null));
+  }
+
   private WriteResult sendTransaction(Transaction transaction) throws FailedAttempt, InterruptedException {
     assignRecoveryToken(transaction);
     try {
@@ -298,10 +339,9 @@ public final class Client {
 
   /** Removes each finished operation from pending, and throws a FailedAttempt unless that leaves none. */
   private Void sendBatch(Map<Integer, Operation> pending, BatchResult[] results, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
-    for (Operation operation : pending.values()) {
-      if (operation instanceof Transaction transaction) {
-        assignRecoveryToken(transaction);
-      }
+    assignBatchTokens(pending, results);
+    if (pending.isEmpty()) {
+      return null;
     }
     int index = endpointIndex.get();
     FailedAttempt callFailure = null;
@@ -321,7 +361,7 @@ public final class Client {
         results[entry.getKey()] = convertBatchResult(transaction, documents.next().getAsJsonObject());
       } catch (FailedAttempt failure) {
         failure.isRetryable |= transaction != null && transaction.recordFailure(failure.details);
-        results[entry.getKey()] = new BatchResult(null, null, makeException(failure.details.deepCopy(), transaction));
+        results[entry.getKey()] = makeErrorResult(failure.details, transaction);
         if (failure.isRetryable) {
           retryCause = failure;
           continue;
@@ -510,7 +550,16 @@ public final class Client {
     return document.has(name) ? document.get(name).getAsString().getBytes(UTF_8) : Base64.getDecoder().decode(document.get(name + "_base64").getAsString());
   }
 
+  /** Also escapes a dot, because URI.resolve removes the path segments "." and "..". */
   static String escapeBytes(byte[] data) {
-    return HexFormat.of().withPrefix("%").formatHex(data);
+    StringBuilder text = new StringBuilder();
+    for (byte value : data) {
+      if (value > 0 && (Character.isLetterOrDigit(value) || value == '-' || value == '_')) {
+        text.append((char) value);
+      } else {
+        HexFormat.of().toHexDigits(text.append('%'), value);
+      }
+    }
+    return text.toString();
   }
 }
