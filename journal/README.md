@@ -55,6 +55,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Pairs of faults](design/fault-pairs.md)
 - [The change feed inside the cluster](design/feed.md)
 - [The consumer of the change feed](design/feed-consumer.md)
+- [The history of a change and of a cursor](design/feed-history.md)
 - [A rollback that erases a change of voters](design/forgotten-voters.md)
 - [Checking histories of millions of operations](design/history-checker.md)
 - [Deltas in the history](design/history-deltas.md)

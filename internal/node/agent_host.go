@@ -94,6 +94,10 @@ func (h *agentHost) ConfirmFloor(stateID base.StateID, epoch base.Epoch) {
 	h.partition.GetResponseGate().ConfirmFloor(stateID, epoch)
 }
 
+func (h *agentHost) RaiseFeedFloor(epoch base.Epoch) {
+	h.partition.GetResponseGate().RaiseFeedFloor(epoch)
+}
+
 func (h *agentHost) StoreFloor(proposed base.Snapshot, done func()) {
 	h.partition.GetEpochMachine().StoreFloor(proposed, done)
 }

@@ -35,6 +35,7 @@ A forced recovery ends every earlier cursor, even with the verdict `no-data-loss
 
 The floor describes only the secondary site. During a stalled switchover that site can hold a shard's majority, commit in async and complete the floor alone, and the primary site can then be promoted.
 The feed delivered such a write. A default consumer now skips those replicas, as a snapshot read that requires both sites does, and so waits for one in the primary site.
+That was not enough: see [the history of a change and of a cursor](feed-history.md).
 
 ## Cost
 
@@ -51,7 +52,6 @@ disabling the feed freed them within 4 minutes.
 
 ## Not done
 
-- In that case a node that has also missed the switchover still serves the window, and a single-site consumer takes the cursor as a target of rollbacks. By reading, both end with `changes_lost` at a promotion.
 - A promotion that leaves one shard unavailable ends every cursor, also that of a prefix in other shards.
 - A gRPC consumer that stays connected without reading keeps one of the 16 feeds of its server.
 - A read seeks in every run, although an old one has no item of a recent window. That cost grows with the retention. The tables could store their highest epoch, as those of the history do.

@@ -1826,8 +1826,10 @@ type Settings struct {
 	FeedRetentionMs *int64 `protobuf:"varint,50,opt,name=feed_retention_ms,json=feedRetentionMs,proto3,oneof" json:"feed_retention_ms,omitempty"`
 	// Set by the last promotions with an enabled feed, newest first: each has kept the snapshots up to that epoch. An update ignores it.
 	FeedRetainedEpochs []uint64 `protobuf:"varint,51,rep,packed,name=feed_retained_epochs,json=feedRetainedEpochs,proto3" json:"feed_retained_epochs,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first epoch of the first generation that has begun at cluster version 6, or zero. An update ignores it.
+	FeedVersion6Epoch uint64 `protobuf:"varint,52,opt,name=feed_version6_epoch,json=feedVersion6Epoch,proto3" json:"feed_version6_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1956,6 +1958,13 @@ func (x *Settings) GetFeedRetainedEpochs() []uint64 {
 		return x.FeedRetainedEpochs
 	}
 	return nil
+}
+
+func (x *Settings) GetFeedVersion6Epoch() uint64 {
+	if x != nil {
+		return x.FeedVersion6Epoch
+	}
+	return 0
 }
 
 type GetHistoryRequest struct {
@@ -4917,7 +4926,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xa3\x05\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xd3\x05\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -4933,7 +4942,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"writesHeld\x88\x01\x01\x12#\n" +
 	"\rrevoked_names\x18( \x03(\tR\frevokedNames\x12/\n" +
 	"\x11feed_retention_ms\x182 \x01(\x03H\x02R\x0ffeedRetentionMs\x88\x01\x01\x120\n" +
-	"\x14feed_retained_epochs\x183 \x03(\x04R\x12feedRetainedEpochsB\x12\n" +
+	"\x14feed_retained_epochs\x183 \x03(\x04R\x12feedRetainedEpochs\x12.\n" +
+	"\x13feed_version6_epoch\x184 \x01(\x04R\x11feedVersion6EpochB\x12\n" +
 	"\x10_arbiter_addressB\x0e\n" +
 	"\f_writes_heldB\x14\n" +
 	"\x12_feed_retention_ms\"\x13\n" +

@@ -1292,6 +1292,8 @@ type Directive struct {
 	ProposedFloor string `protobuf:"bytes,112,opt,name=proposed_floor,json=proposedFloor,proto3" json:"proposed_floor,omitempty"`
 	// The epoch of a floor that a majority of the secondary nodes has persisted, or zero.
 	ConfirmedFloorEpoch uint64 `protobuf:"varint,113,opt,name=confirmed_floor_epoch,json=confirmedFloorEpoch,proto3" json:"confirmed_floor_epoch,omitempty"`
+	// The epoch up to which the default change feed may deliver, or zero. A leader of cluster version 5 omits it.
+	FeedFloorEpoch *uint64 `protobuf:"varint,114,opt,name=feed_floor_epoch,json=feedFloorEpoch,proto3,oneof" json:"feed_floor_epoch,omitempty"`
 	// The node set of the other site, if both sites have had one in this generation and the recipient's site still has.
 	OtherSiteSet *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
 	// The leader's monotonic clock.
@@ -1536,6 +1538,13 @@ func (x *Directive) GetProposedFloor() string {
 func (x *Directive) GetConfirmedFloorEpoch() uint64 {
 	if x != nil {
 		return x.ConfirmedFloorEpoch
+	}
+	return 0
+}
+
+func (x *Directive) GetFeedFloorEpoch() uint64 {
+	if x != nil && x.FeedFloorEpoch != nil {
+		return *x.FeedFloorEpoch
 	}
 	return 0
 }
@@ -3213,8 +3222,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xfb\n" +
-	"\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xbf\v\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -3247,9 +3255,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\rbarrier_phase\x18\x83\x01 \x01(\x0e2\x1c.twinkv.control.BarrierPhaseR\fbarrierPhase\x12/\n" +
 	"\x13complete_barrier_id\x18\x84\x01 \x01(\x04R\x11completeBarrierId\x12%\n" +
 	"\x0eproposed_floor\x18p \x01(\tR\rproposedFloor\x122\n" +
-	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12>\n" +
+	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12-\n" +
+	"\x10feed_floor_epoch\x18r \x01(\x04H\x00R\x0efeedFloorEpoch\x88\x01\x01\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\"\xaf\x01\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstantB\x13\n" +
+	"\x11_feed_floor_epoch\"\xaf\x01\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
 	"\aremoved\x18\x02 \x01(\bR\aremoved\x12)\n" +
@@ -3555,6 +3565,7 @@ func file_internal_controller_controlpb_control_proto_init() {
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_promotion_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
+	file_internal_controller_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
 	file_internal_controller_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}

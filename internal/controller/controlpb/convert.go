@@ -103,6 +103,7 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 		RepairAfterMs: settings.RepairAfter.Milliseconds(), LinkBitsPerSecond: settings.LinkBitsPerSecond,
 		LinkBudgetPercent: int32(settings.LinkBudgetPercent), AsyncPolicy: string(settings.AsyncPolicy),
 		HistoryRetentionMs: settings.HistoryRetention.Milliseconds(), RevokedNames: settings.RevokedNames.List(),
+		FeedVersion6Epoch: uint64(settings.FeedVersion6Epoch),
 	}
 	if settings.ArbiterAddress != "" {
 		encoded.ArbiterAddress = &settings.ArbiterAddress
@@ -142,6 +143,7 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 
 		FeedRetention:      time.Duration(settings.GetFeedRetentionMs()) * time.Millisecond,
 		FeedRetainedEpochs: retainedEpochs,
+		FeedVersion6Epoch:  base.Epoch(settings.GetFeedVersion6Epoch()),
 	}
 }
 

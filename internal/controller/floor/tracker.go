@@ -52,6 +52,8 @@ type snapshotStall struct {
 type floorState struct {
 	proposed       base.Snapshot
 	confirmedEpoch base.Epoch
+	// feedEpoch is the feed_floor_epoch of directives.
+	feedEpoch base.Epoch
 }
 
 // parseSnapshot returns the zero value unless token names a snapshot of the current generation.
@@ -91,6 +93,7 @@ func (t *Tracker) refresh() {
 			t.floor.proposed = next
 		}
 	}
+	t.floor.feedEpoch = t.findFeedEpoch()
 	t.retainedEpoch = min(t.snapshot.Epoch, t.floor.proposed.Epoch)
 	lacksSecondary := func(layout topology.Layout) bool {
 		return layout[topology.SlotSecondaryVoter] == 0 && layout[topology.SlotLearner] == 0
@@ -117,9 +120,23 @@ func (t *Tracker) summarizeFloors(storedFloors map[base.NodeID]base.Snapshot) (f
 	return floor
 }
 
-// intersectsEveryPromotion reports whether every promotion, of either site, has a survivor for which test holds. The primary
-// site can be promoted during a switchover, and after it until half of its nodes have stored that their node set is dropped.
+// findFeedEpoch returns the part of the confirmed floor of which every promotion can prove that it keeps all changes. Only the
+// secondary site stores that it is complete, and a floor from during a switchover can describe the other site.
+func (t *Tracker) findFeedEpoch() base.Epoch {
+	if t.state.Stored.Roles.SwitchoverSite != nil || t.mayPromotePrimaryWithout(func(base.NodeID) bool { return false }) {
+		return 0
+	}
+	return min(t.floor.confirmedEpoch, t.snapshot.Epoch)
+}
+
+// intersectsEveryPromotion reports whether every promotion, of either site, has a survivor for which test holds.
 func (t *Tracker) intersectsEveryPromotion(test func(base.NodeID) bool) bool {
+	return t.state.Mode.HasMajorities(test) && !t.mayPromotePrimaryWithout(test)
+}
+
+// mayPromotePrimaryWithout reports whether the primary site can be promoted without a node for which test holds. It can be
+// promoted during a switchover, and after it until half of its nodes have stored that their node set is dropped.
+func (t *Tracker) mayPromotePrimaryWithout(test func(base.NodeID) bool) bool {
 	var primaries mode.NodeSet
 	for node := range t.sessions.IterateStorageNodes {
 		if node.Site == t.state.Topology.PrimarySite {
@@ -127,7 +144,7 @@ func (t *Tracker) intersectsEveryPromotion(test func(base.NodeID) bool) bool {
 		}
 	}
 	isUninformed := func(id base.NodeID) bool { return t.state.Mode.MayActAsMember(id) && !test(id) }
-	return t.state.Mode.HasMajorities(test) && !primaries.HasMajority(isUninformed)
+	return primaries.HasMajority(isUninformed)
 }
 
 // findNextFloor returns the newest snapshot that a promotion can reach without any one secondary node, or the zero value.
@@ -188,6 +205,7 @@ func (t *Tracker) TakeFloorChange() bool {
 func (t *Tracker) AddFloor(node *topology.Node, s *session.Session, directive *controlpb.Directive) {
 	t.refresh()
 	directive.SecondaryEpoch, directive.ConfirmedFloorEpoch = uint64(t.retainedEpoch), uint64(t.floor.confirmedEpoch)
+	directive.FeedFloorEpoch = new(uint64(t.floor.feedEpoch))
 	// A leader checks the copy in the primary site of its own topology, which must not be the site that the floor describes.
 	if t.state.Stored.Roles.SwitchoverSite != nil && s.Report.TopologyVersion < t.state.Topology.Version {
 		directive.ConfirmedFloorEpoch = 0

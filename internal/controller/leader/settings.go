@@ -31,7 +31,7 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	if err := checkFeedUpdate(update, l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
-	next.FeedRetainedEpochs = l.state.Stored.Settings.FeedRetainedEpochs
+	next.FeedRetainedEpochs, next.FeedVersion6Epoch = l.state.Stored.Settings.FeedRetainedEpochs, l.state.Stored.Settings.FeedVersion6Epoch
 	if err := controlpb.ValidateSettings(next); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}

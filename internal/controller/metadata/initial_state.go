@@ -51,7 +51,11 @@ func (s *Spec) MakeBootstrapState(
 	}
 	modeState := &mode.State{ActiveID: base.InitialStateID, ConfirmedID: base.InitialStateID}
 	modeState.Sets[s.PrimarySite.GetOther()] = s.MakeSecondarySet()
-	state := s.makeState(initial, controlpb.EncodeSettings(s.Settings), modeState, &twinkvv1.AuditEvent{
+	settings := s.Settings
+	if clusterVersion >= version.V6 {
+		settings.FeedVersion6Epoch = base.InitialStateID.GetFirstEpoch()
+	}
+	state := s.makeState(initial, controlpb.EncodeSettings(settings), modeState, &twinkvv1.AuditEvent{
 		Time: timestamppb.New(createdAt), Kind: controlpb.EventMode, StateId: uint64(base.InitialStateID),
 		Mode: base.ModeSync.String(), Generation: 1, Actor: ControllerActor, Detail: "the cluster was created",
 		Action: twinkvv1.AuditAction_AUDIT_ACTION_OTHER,

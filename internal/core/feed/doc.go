@@ -10,5 +10,6 @@
 //   - Within a generation, every replica of a shard returns the same items, so a ShardReader may continue at another one.
 //   - A replica that may lack an item of a Window refuses it.
 //   - No promotion takes back a snapshot up to Bounds.SafeEpoch while the disks of the secondary site survive. Otherwise
-//     the consumer gets StatusDropped. For a promotion during a switchover, that also needs ReadRequest.NeedsPrimaryCopy.
+//     the consumer gets StatusDropped.
+//   - A node lists no snapshot after one that the cluster's history lacks, in whichever generation.
 package feed

@@ -31,7 +31,8 @@ const (
 	// StatusExpired means that this node does not know the snapshot, or that this replica lacks the records after it. It is
 	// final once it applies to all of them.
 	StatusExpired
-	// StatusLost is final: a forced recovery or a salvage of the shard may have lost changes after the snapshot.
+	// StatusLost is final: a forced recovery or a salvage of the shard may have lost changes after the snapshot, or the
+	// cluster has lost the history of the snapshot.
 	StatusLost
 	// StatusDropped is final: a promotion may have taken back changes of the snapshot.
 	StatusDropped
@@ -89,6 +90,13 @@ type Bounds struct {
 	Newest base.Snapshot
 }
 
+// MarkDiverged adds to StatusExpired that the node's history has passed the epoch of after without having that snapshot. It uses
+// a field that consumers of version.V5 ignore with that status.
+func (b *Bounds) MarkDiverged(after base.Snapshot) { b.Snapshots = []base.Snapshot{after} }
+
+// IsDiverged reports whether the node has called MarkDiverged.
+func (b *Bounds) IsDiverged() bool { return b.Status == StatusExpired && len(b.Snapshots) > 0 }
+
 // MakePage returns the result of the query.
 func (b *Bounds) MakePage() command.Page {
 	data := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(b.Status)}, b.Generation), b.SafeEpoch)
@@ -135,7 +143,8 @@ type ReadRequest struct {
 	Prefix []byte
 	// OmitsRequestIDs must be set for a consumer that may read only some prefixes.
 	OmitsRequestIDs bool
-	// NeedsPrimaryCopy excludes the replicas whose entries the primary site may lack. The floor describes only the other site.
+	// NeedsPrimaryCopy excludes the replicas whose entries the primary site may lack. The floor of a controller of version.V5
+	// needs that during a switchover.
 	NeedsPrimaryCopy bool
 	// ShardSizeLimit, unless it is zero, ends each ShardPage with the item that reaches that many bytes.
 	ShardSizeLimit int

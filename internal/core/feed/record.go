@@ -24,8 +24,8 @@ const (
 // Header describes what one transaction has done in one shard.
 type Header struct {
 	Kind Kind
-	// Index is that of the log entry that has written the transaction, or has committed its job. With the shard and the
-	// generation it identifies a transaction that is no part.
+	// Index is that of the log entry that has written the transaction, or has committed its job. With the shard and
+	// CommitEpoch it identifies a transaction that is no part: a recovery reuses indexes, but in later epochs.
 	Index base.LogIndex
 	// RequestID is empty in each part of a multi-tag transaction but that of its home.
 	RequestID []byte
@@ -37,7 +37,8 @@ type Header struct {
 	// ResetID and ResetPrefix are set with KindReset. All shards of one restore or revert have the same.
 	ResetID     command.JobID
 	ResetPrefix []byte
-	// SettledEpoch is at most the CommitEpoch of every record from this one on in the log.
+	// SettledEpoch is at most the CommitEpoch of every record from this one on in the log. In a ShardPage it only serves the
+	// ID of the change, and equals CommitEpoch from topology.Settings.FeedVersion6Epoch on.
 	SettledEpoch base.Epoch
 }
 

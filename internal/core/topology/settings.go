@@ -1,6 +1,10 @@
 package topology
 
-import "time"
+import (
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // MinAsyncAfter leaves room for a few lease requests and a controller election.
 const MinAsyncAfter = time.Second
@@ -44,6 +48,9 @@ type Settings struct {
 	FeedRetention time.Duration
 	// FeedRetainedEpochs tells which cursors survive the last promotions. Only a promotion changes it.
 	FeedRetainedEpochs RetainedEpochs
+	// FeedVersion6Epoch is the first epoch of the first generation that has begun at version.V6, or zero. No earlier binary has
+	// served a change from there on. Only the start of a generation sets it.
+	FeedVersion6Epoch base.Epoch
 	// LinkBitsPerSecond is the capacity of the link between the sites.
 	LinkBitsPerSecond int64
 	// LinkBudgetPercent is the share of the link that foreground and catch-up traffic may use together.

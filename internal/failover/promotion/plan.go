@@ -1,6 +1,7 @@
 package promotion
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -76,6 +77,7 @@ func buildPlan(
 		retainedEpoch = assessment.FindRetainedFloor(choices)
 	}
 	settings.FeedRetainedEpochs = settings.FeedRetainedEpochs.AddPromotion(retainedEpoch)
+	settings.FeedVersion6Epoch = cmp.Or(settings.FeedVersion6Epoch, firstStateID.GetFirstEpoch())
 	plan.Membership = failoverpb.EncodeMembership(next, view.ShardCount, settings)
 	plan.Membership.Topology = controlpb.EncodeTopology(next)
 	return plan, nil

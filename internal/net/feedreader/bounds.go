@@ -87,7 +87,9 @@ func (p *boundsPoller) pollIfDue(request feed.BoundsRequest, handleBounds func(*
 			p.recordStatus(feed.StatusDisabled)
 		case err != nil:
 		case bounds.Status == feed.StatusUnavailable || bounds.Status == feed.StatusDisabled || bounds.Status == feed.StatusExpired:
-			p.recordStatus(bounds.Status)
+			if p.recordStatus(bounds.Status); bounds.IsDiverged() {
+				p.recordStatus(feed.StatusLost)
+			}
 			err = fmt.Errorf("status=%s", bounds.Status)
 		default:
 			p.recordSuccess(len(bounds.Snapshots) > 0, len(nodes))
@@ -146,6 +148,8 @@ func (p *boundsPoller) recordFailure(cause error, nodeCount int) feed.Status {
 	switch duration := now - p.refusedSince; {
 	case duration < confirmationDelay || statuses[feed.StatusUnavailable] && duration < partialConfirmationDelay:
 		return feed.StatusUnavailable
+	case statuses[feed.StatusLost]:
+		return feed.StatusLost
 	case statuses[feed.StatusExpired]:
 		return feed.StatusExpired
 	default:

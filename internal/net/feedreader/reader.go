@@ -2,7 +2,6 @@ package feedreader
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -24,6 +23,7 @@ const (
 // Options configure a Reader.
 type Options struct {
 	// Start is the cursor after which the feed begins. For the zero value, the Reader takes a snapshot, which is its first cursor.
+	// It takes no second one, because that would skip the changes between the two.
 	Start Cursor
 	// Until, unless it is zero, is the snapshot of the last cursor. It needs a Start.
 	Until              base.Snapshot
@@ -96,11 +96,6 @@ func (r *Reader) Poll() (events []Event, err error) {
 	if r.err == nil {
 		r.err = r.advanceFeed()
 	}
-	if errors.Is(r.err, ErrExpired) && !r.isPositionDelivered { // A shard has begun its records after the snapshot of starter.
-		r.moveTo(Cursor{})
-		r.err = r.starter.recordFailure(r.err, r.options.RetryTimeout)
-		r.options.Wake()
-	}
 	events, r.events = r.events, nil
 	return events, r.err
 }
@@ -119,10 +114,8 @@ func (r *Reader) advanceFeed() error {
 		r.starter.createSnapshotIfDue(r.options.RetryTimeout, func(snapshot base.Snapshot) { r.moveTo(Cursor{Snapshot: snapshot}) })
 		return nil
 	}
-	if r.window == nil && len(r.snapshots) > 0 {
-		if err := r.startWindow(); err != nil {
-			return err
-		}
+	if r.window == nil && len(r.snapshots) > 0 && !r.isUntilUnlisted() {
+		r.startWindow()
 	}
 	if r.window != nil {
 		r.window.sendRequests()
@@ -131,11 +124,18 @@ func (r *Reader) advanceFeed() error {
 		return nil
 	}
 	request := feed.BoundsRequest{After: r.position, IncludesSingleSite: r.options.IncludesSingleSite}
+	if r.isUntilUnlisted() {
+		request.After = r.options.Until
+	}
 	r.poller.pollIfDue(request, func(bounds *feed.Bounds) error {
-		if request.After != r.position {
+		switch {
+		case request.After == r.position:
+			return r.handleBounds(bounds)
+		case request.After == r.options.Until && r.isUntilUnlisted():
+			return r.handleUntilBounds(bounds)
+		default:
 			return nil
 		}
-		return r.handleBounds(bounds)
 	})
 	return r.poller.checkRetryTimeout(r.options.RetryTimeout)
 }
@@ -153,19 +153,26 @@ func (r *Reader) discardWindow() {
 	r.window, r.isWindowExposed = nil, false
 }
 
-func (r *Reader) handleBounds(bounds *feed.Bounds) error {
-	switch bounds.Status {
-	case feed.StatusOK:
+// convertRefusal takes a final status of snapshot other than feed.StatusDropped.
+func convertRefusal(status feed.Status, snapshot base.Snapshot) error {
+	switch status {
 	case feed.StatusDisabled:
 		return ErrDisabled
 	case feed.StatusExpired:
 		return ErrExpired
-	case feed.StatusDropped:
-		return r.rollBack()
 	case feed.StatusForeign:
-		return fmt.Errorf("%w: snapshot=%s belongs to another cluster", command.ErrInvalid, r.position)
+		return fmt.Errorf("%w: snapshot=%s belongs to another cluster", command.ErrInvalid, snapshot)
 	default:
-		return fmt.Errorf("%w: a forced recovery or a salvage may have lost some", ErrLost)
+		return fmt.Errorf("%w: the cluster's history lacks snapshot=%s, as after a forced recovery or a start from copied disks", ErrLost, snapshot)
+	}
+}
+
+func (r *Reader) handleBounds(bounds *feed.Bounds) error {
+	if bounds.Status == feed.StatusDropped {
+		return r.rollBack()
+	}
+	if bounds.Status != feed.StatusOK {
+		return convertRefusal(bounds.Status, r.position)
 	}
 	if bounds.Generation != r.generation && r.isWindowExposed {
 		return fmt.Errorf("%w: a promotion has interrupted the changes after that cursor", ErrUnavailable)
@@ -181,15 +188,11 @@ func (r *Reader) handleBounds(bounds *feed.Bounds) error {
 // rollBack follows a promotion that has not kept position.
 func (r *Reader) rollBack() error {
 	safe := Cursor{Snapshot: r.rollbacks.safe}
-	switch {
-	case !r.isPositionDelivered:
-		r.moveTo(Cursor{})
-	case !r.options.IncludesSingleSite || safe.Snapshot.IsZero() || safe.Snapshot == r.position:
+	if !r.options.IncludesSingleSite || safe.Snapshot.IsZero() || safe.Snapshot == r.position {
 		return fmt.Errorf("%w: a promotion may have dropped writes of its snapshot=%s", ErrLost, r.position)
-	default:
-		r.events = append(r.events, Event{Kind: EventRollback, Cursor: safe})
-		r.moveTo(safe)
 	}
+	r.events = append(r.events, Event{Kind: EventRollback, Cursor: safe})
+	r.moveTo(safe)
 	return nil
 }
 
@@ -197,23 +200,40 @@ func (r *Reader) hasReachedUntil() bool {
 	return !r.options.Until.IsZero() && compareSnapshots(r.position, r.options.Until) == 0
 }
 
-func (r *Reader) startWindow() error {
-	r.windowSpan = max(min(r.maxSpan, len(r.snapshots)/backlogDivisor), 1)
-	end := r.snapshots[r.windowSpan-1]
-	if until := r.options.Until; !until.IsZero() && compareSnapshots(end, until) >= 0 {
-		index, _ := slices.BinarySearchFunc(r.snapshots, until, compareSnapshots)
-		if r.snapshots[index].Generation == until.Generation {
-			end, r.windowSpan = until, index+1
-		} else if index > 0 {
-			end, r.windowSpan = r.snapshots[index-1], index
-		} else {
-			return fmt.Errorf("%w: a promotion has not kept the snapshot until=%s", ErrLost, until)
-		}
+// isUntilUnlisted reports whether the next listed snapshot has passed Options.Until. The list is no proof against it.
+func (r *Reader) isUntilUnlisted() bool {
+	until := r.options.Until
+	return r.window == nil && !until.IsZero() && len(r.snapshots) > 0 && r.snapshots[0] != until && compareSnapshots(r.snapshots[0], until) >= 0
+}
+
+// handleUntilBounds takes the verdict of the nodes on Options.Until.
+func (r *Reader) handleUntilBounds(bounds *feed.Bounds) error {
+	switch until := r.options.Until; {
+	case bounds.Status == feed.StatusDropped:
+		return fmt.Errorf("%w: a promotion has not kept the snapshot until=%s", ErrLost, until)
+	case bounds.Status != feed.StatusOK:
+		return convertRefusal(bounds.Status, until)
+	case bounds.Generation == r.generation:
+		r.snapshots = []base.Snapshot{until}
+	default:
+		r.snapshots = nil
 	}
+	return nil
+}
+
+func (r *Reader) startWindow() {
+	r.windowSpan = max(min(r.maxSpan, len(r.snapshots)/backlogDivisor), 1)
+	if until := r.options.Until; !until.IsZero() {
+		count, isListed := slices.BinarySearchFunc(r.snapshots, until, compareSnapshots)
+		if isListed && r.snapshots[count] == until {
+			count++
+		}
+		r.windowSpan = min(r.windowSpan, count)
+	}
+	end := r.snapshots[r.windowSpan-1]
 	request := feed.ReadRequest{Window: feed.Window{From: r.position, To: end}, Generation: r.generation, Prefix: r.options.Prefix}
 	request.NeedsPrimaryCopy = !r.options.IncludesSingleSite
 	r.window = newWindowReader(r.caller, request, r.options.BufferSize)
-	return nil
 }
 
 // deliverChanges delivers a window at once if it fits in the buffer. Otherwise it shortens the window if it can, or else

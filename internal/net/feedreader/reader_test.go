@@ -218,6 +218,46 @@ func TestPromotionRepeatsNoDeliveredChange(t *testing.T) {
 	})
 }
 
+func TestNewFeedTakesNoSecondSnapshot(t *testing.T) {
+	for status, expectedError := range map[feed.Status]error{feed.StatusDropped: ErrLost, feed.StatusExpired: ErrExpired} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			c.adjustBounds = func(request feed.BoundsRequest, bounds *feed.Bounds) {
+				if request.After.Epoch == 1 {
+					*bounds = feed.Bounds{Status: status}
+				}
+				c.lastEpoch++
+			}
+			events, err := c.readFeed(Options{}, nil)
+			require.ErrorIs(t, err, expectedError)
+			require.Empty(t, events)
+		})
+	}
+}
+
+func TestNodesDecideOnUnlistedUntil(t *testing.T) {
+	for status, expectedError := range map[feed.Status]error{feed.StatusOK: ErrFinished, feed.StatusDropped: ErrLost, feed.StatusExpired: ErrExpired} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			for range 3 {
+				c.addEpoch(10)
+			}
+			promoted := base.Snapshot{Cluster: 1, Generation: 2, Epoch: 100}
+			c.adjustBounds = func(request feed.BoundsRequest, bounds *feed.Bounds) {
+				bounds.Generation, bounds.Snapshots = 2, []base.Snapshot{promoted}
+				switch request.After.Epoch {
+				case 1:
+					bounds.Snapshots = []base.Snapshot{makeSnapshot(2), promoted}
+				case c.lastEpoch:
+					*bounds = feed.Bounds{Status: status, Generation: 2, SafeEpoch: bounds.SafeEpoch}
+				}
+			}
+			events, err := c.readAll(Options{}, nil)
+			if require.ErrorIs(t, err, expectedError); status == feed.StatusOK {
+				c.requireEachTransferOnce(events, err)
+			}
+		})
+	}
+}
+
 func TestParseCursorRefusesOtherText(t *testing.T) {
 	earlier, later := makeSnapshot(1).String(), makeSnapshot(2).String()
 	for _, text := range []string{"", "cursor", later + ".", later + "0", earlier + "." + later, "." + earlier} {

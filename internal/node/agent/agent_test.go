@@ -67,6 +67,7 @@ func (n *testNode) SetSettings(topology.Settings)                    {}
 func (n *testNode) SetLease(base.StateID, env.Instant, base.StateID) {}
 func (n *testNode) StoreFloor(base.Snapshot, func())                 {}
 func (n *testNode) ConfirmFloor(base.StateID, base.Epoch)            {}
+func (n *testNode) RaiseFeedFloor(base.Epoch)                        {}
 func (n *testNode) SetSecondaryEpoch(base.Epoch)                     {}
 func (n *testNode) SetCatchUpBudget(int64, int64)                    {}
 func (n *testNode) CollectReport() ShardReport                       { return n.shards }

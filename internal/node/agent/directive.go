@@ -84,6 +84,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 
 func (a *Agent) receiveFloor(stateID base.StateID, directive *controlpb.Directive) error {
 	a.host.ConfirmFloor(stateID, base.Epoch(directive.ConfirmedFloorEpoch))
+	a.host.RaiseFeedFloor(base.Epoch(*cmp.Or(directive.FeedFloorEpoch, &directive.ConfirmedFloorEpoch)))
 	if directive.ProposedFloor == "" {
 		return nil
 	}

@@ -196,6 +196,8 @@ type Host interface {
 	StoreFloor(proposed base.Snapshot, done func())
 	// ConfirmFloor takes the epoch of a floor that a majority of the secondary nodes has persisted, or zero, from a directive of stateID.
 	ConfirmFloor(stateID base.StateID, epoch base.Epoch)
+	// RaiseFeedFloor takes the epoch up to which the default change feed may deliver, or zero.
+	RaiseFeedFloor(epoch base.Epoch)
 	// CollectReport takes time proportional to the number of active shards. The Agent does not retain
 	// the slices of the result.
 	CollectReport() ShardReport

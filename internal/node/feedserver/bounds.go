@@ -14,10 +14,13 @@ func (s *Server) answerBounds(w *responsegate.Waiter, query *command.Query) {
 		w.SendResponse(s.Host.MakeResponse(command.CodeInvalid))
 		return
 	}
-	bounds := feed.Bounds{Status: s.checkCursor(request.After), Generation: s.Host.GetIdentity().Generation, Newest: s.Epochs.GetCatalog().GetNewest()}
+	status, isDiverged := s.checkCursor(request.After)
+	bounds := feed.Bounds{Status: status, Generation: s.Host.GetIdentity().Generation, Newest: s.Epochs.GetCatalog().GetNewest()}
 	if s.countStatus(bounds.Status); bounds.Status == feed.StatusOK {
 		s.observeCursor(request.After)
 		s.listSnapshots(&request, &bounds)
+	} else if isDiverged {
+		bounds.MarkDiverged(request.After)
 	}
 	response := s.Host.MakeResponse(command.CodeOK)
 	response.Page = bounds.MakePage()
@@ -43,19 +46,24 @@ func (s *Server) checkSnapshot(snapshot base.Snapshot) feed.Status {
 	}
 }
 
-// checkCursor also requires that the cluster has had snapshot. A start from copies of all disks reuses epochs.
-func (s *Server) checkCursor(snapshot base.Snapshot) feed.Status {
+// checkCursor also requires that the cluster has had snapshot. A start from copies of all disks reuses epochs. isDiverged is the
+// result of feed.Bounds.IsDiverged.
+func (s *Server) checkCursor(snapshot base.Snapshot) (_ feed.Status, isDiverged bool) {
+	lineage := s.Epochs.GetLineage()
+	catalog, isEarlier := lineage.FindCatalog(snapshot.Generation), snapshot.Generation < s.Host.GetIdentity().Generation
 	switch status := s.checkSnapshot(snapshot); {
 	case status != feed.StatusOK:
-		return status
+		return status, false
 	case snapshot.Epoch < s.Retention.GetOldestRetained():
-		return feed.StatusExpired
-	case snapshot.Generation < s.Host.GetIdentity().Generation || s.Epochs.GetLineage().HasSnapshot(snapshot):
-		return feed.StatusOK
-	case snapshot.Epoch > s.Epochs.GetCatalog().GetNewest().Epoch:
-		return feed.StatusUnavailable
+		return feed.StatusExpired, false
+	case lineage.HasSnapshot(snapshot) || catalog != nil && catalog.FindByEpoch(snapshot.Epoch) == snapshot:
+		return feed.StatusOK, false
+	case catalog != nil && (snapshot.Epoch <= catalog.GetNewest().Epoch || isEarlier && lineage.HasAncestry()):
+		return feed.StatusExpired, !catalog.FindByEpoch(snapshot.Epoch).IsZero()
+	case isEarlier && (lineage.HasAncestry() || s.Host.GetSettings().FeedVersion6Epoch == 0):
+		return feed.StatusOK, false // Its generation has ended below version.V6, when the nodes did not pass its catalog on.
 	default:
-		return feed.StatusExpired
+		return feed.StatusUnavailable, false
 	}
 }
 
@@ -73,9 +81,9 @@ func (s *Server) listSnapshots(request *feed.BoundsRequest, bounds *feed.Bounds)
 			}
 		}
 	}
-	catalog, floorEpoch := s.Epochs.GetCatalog(), s.Gate.GetConfirmedEpoch()
-	if previous := catalog.GetPrevious(); previous != nil && last.Generation < bounds.Generation {
-		addSnapshots(previous, base.MaxEpoch)
+	catalog, floorEpoch := s.Epochs.GetCatalog(), s.Gate.GetFeedFloor()
+	for _, earlier := range s.Epochs.GetLineage().ListEarlierCatalogs() {
+		addSnapshots(&earlier, base.MaxEpoch)
 	}
 	if bounds.SafeEpoch = floorEpoch; last.Generation < bounds.Generation { // It was at most the floor of its generation.
 		bounds.SafeEpoch = max(floorEpoch, last.Epoch)

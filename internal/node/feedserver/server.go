@@ -156,10 +156,10 @@ func (s *Server) runRead(r *read, worker int) {
 		}
 	}
 	var encoded command.Page
-	scanner := &s.scanners[worker]
+	scanner, version6Epoch := &s.scanners[worker], s.Host.GetSettings().FeedVersion6Epoch
 	s.isBusy[worker] = true
 	env.SubmitFallible(s.Environment, env.QueueScan+env.Queue(env.ScanQueueCount-1-worker), func() (err error) {
-		scanner.BeginPage(request, s.PageSize)
+		scanner.BeginPage(request, s.PageSize, version6Epoch)
 		page, err = s.Store.ReadFeed(scanner, reads, page)
 		encoded = page.MakePage()
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/responsegate"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
@@ -111,6 +112,9 @@ func (p *Partition) runSnapshotTick() {
 			}
 			return nil
 		})
+	}
+	if p.topology.ClusterVersion >= version.V6 {
+		p.epochs.UpdateAncestry(p.now, p.settings.FeedRetainedEpochs)
 	}
 	p.history.RunTick(p.now, historyHost{nodeView{p}}, p.epochs)
 }

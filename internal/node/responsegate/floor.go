@@ -34,6 +34,8 @@ const (
 type floorState struct {
 	// confirmedEpoch is zero while no floor of this generation is known.
 	confirmedEpoch base.Epoch
+	// feedEpoch is at most the highest confirmed floor. It does not advance during a switchover.
+	feedEpoch base.Epoch
 	// confirmedInState is the highest state ID of a directive with a floor.
 	confirmedInState base.StateID
 	// recentEpochs are the values of the node's epoch since timing.MaxFloorLag ago, oldest first.
@@ -91,6 +93,12 @@ func (e *ExposedLog) CheckPrimaryCopy() bool {
 
 // GetConfirmedEpoch returns the highest epoch of ConfirmFloor in this generation, or zero.
 func (g *Gate) GetConfirmedEpoch() base.Epoch { return g.floor.confirmedEpoch }
+
+// RaiseFeedFloor takes the epoch up to which the default change feed may deliver, or zero.
+func (g *Gate) RaiseFeedFloor(epoch base.Epoch) { g.floor.feedEpoch = max(g.floor.feedEpoch, epoch) }
+
+// GetFeedFloor returns the highest epoch of RaiseFeedFloor in this generation, or zero.
+func (g *Gate) GetFeedFloor() base.Epoch { return g.floor.feedEpoch }
 
 // IsFloorQueueFull reports whether the caller must refuse the requests that could wait for the floor.
 func (g *Gate) IsFloorQueueFull() bool { return g.floor.waitingSize >= maxFloorWaitSize }

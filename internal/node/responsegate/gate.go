@@ -68,7 +68,7 @@ func MakeGate(host Host, epochs *epoch.Machine, logger *slog.Logger) Gate {
 // SetState takes the generation and the state ID of the node's durable identity. BeginState must follow a new stateID.
 func (g *Gate) SetState(generation base.Generation, stateID base.StateID) {
 	if generation != g.generation {
-		g.floor.confirmedEpoch, g.floor.confirmedInState = 0, 0
+		g.floor.confirmedEpoch, g.floor.feedEpoch, g.floor.confirmedInState = 0, 0, 0
 	}
 	g.generation, g.stateID = generation, stateID
 }

@@ -71,9 +71,6 @@ func (c *Catalog) countThrough(epoch base.Epoch) int {
 // GetNewest returns the snapshot with the highest epoch.
 func (c *Catalog) GetNewest() base.Snapshot { return c.getLastOf(len(c.records)) }
 
-// GetPrevious returns the catalog of the last earlier generation with snapshots that the node knows, or nil.
-func (c *Catalog) GetPrevious() *Catalog { return c.previous }
-
 // FindByEpoch returns the newest snapshot whose epoch is at most epoch.
 func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))

@@ -53,6 +53,7 @@ type Lineage struct {
 	backups snapshotList
 	// uncommitted are the snapshots of catalog that a later coordinator has skipped.
 	uncommitted snapshotList
+	ancestry    Ancestry
 }
 
 func (l *Lineage) loadLists(catalog *Catalog, storage Records) error {
@@ -60,7 +61,7 @@ func (l *Lineage) loadLists(catalog *Catalog, storage Records) error {
 	l.recentRounds.key, l.earlierRounds.key, l.backups.key = "recent-rounds", "earlier-rounds", "backup-snapshots"
 	l.uncommitted.key = "uncommitted-snapshots"
 	return errors.Join(l.recentRounds.loadSnapshots(storage), l.earlierRounds.loadSnapshots(storage), l.backups.loadSnapshots(storage),
-		l.uncommitted.loadSnapshots(storage))
+		l.uncommitted.loadSnapshots(storage), l.loadAncestry())
 }
 
 func (l *Lineage) isInCatalog(snapshot base.Snapshot) bool {

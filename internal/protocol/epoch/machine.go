@@ -77,7 +77,8 @@ type Machine struct {
 	member      memberState
 	progress    progressState
 	// fetchAt is the earliest time for the next kindFetch, unless an answer arrives first.
-	fetchAt env.Instant
+	fetchAt       env.Instant
+	ancestryFetch ancestryFetch
 	// relays has, for each origin, the node that last relayed a message from it.
 	relays map[base.NodeID]base.NodeID
 
@@ -177,6 +178,10 @@ func (m *Machine) handleMessage(from base.NodeID, received *message) {
 		m.sendRecords(from, received.epoch)
 	case kindRecords:
 		m.handleRecords(from, received)
+	case kindFetchAncestry:
+		m.sendAncestryPage(from, received)
+	case kindAncestry:
+		m.handleAncestryPage(from, received)
 	case kindRelay:
 		m.sendMessage(base.NodeID(received.id), message{kind: kindRelayed, id: uint64(from), data: received.data})
 	}

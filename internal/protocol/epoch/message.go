@@ -45,6 +45,10 @@ const (
 	// Both need version.V4.
 	kindRelay
 	kindRelayed
+	// kindFetchAncestry asks for the snapshots after epoch in the Ancestry of the generation id. kindAncestry echoes both, and has
+	// some of one generation in data, which is empty at the end. Both need version.V6.
+	kindFetchAncestry
+	kindAncestry
 )
 
 type message struct {
@@ -73,7 +77,7 @@ func decodeMessage(data []byte) (message, error) {
 		count:        reader.ReadUvarint(),
 		data:         reader.ReadBytes(),
 	}
-	if m.kind < kindPoll || m.kind > kindRelayed {
+	if m.kind < kindPoll || m.kind > kindAncestry {
 		reader.Fail()
 	}
 	return m, reader.Finish()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -18,6 +19,8 @@ type Scanner struct {
 	*feed.ReadRequest
 	// remainingSize starts at the size of the page.
 	remainingSize int
+	// version6Epoch is topology.Settings.FeedVersion6Epoch.
+	version6Epoch base.Epoch
 
 	// items has those of all shards so far.
 	items []byte
@@ -29,8 +32,8 @@ type Scanner struct {
 }
 
 // BeginPage invalidates the earlier results of ReadShard.
-func (s *Scanner) BeginPage(request *feed.ReadRequest, pageSize int) {
-	s.ReadRequest, s.remainingSize, s.items = request, pageSize, s.items[:0]
+func (s *Scanner) BeginPage(request *feed.ReadRequest, pageSize int, version6Epoch base.Epoch) {
+	s.ReadRequest, s.remainingSize, s.version6Epoch, s.items = request, pageSize, version6Epoch, s.items[:0]
 }
 
 // IsFull reports whether the page must end.
@@ -110,6 +113,10 @@ func (s *Scanner) releaseHeader(hasWrite bool) {
 func (s *Scanner) appendItem(item *feed.Item) {
 	if s.OmitsRequestIDs {
 		item.Header.RequestID = nil
+	}
+	// The ID of a change has SettledEpoch, which an open intent keeps equal in two histories. Earlier changes keep their IDs.
+	if s.version6Epoch != 0 && item.Header.CommitEpoch >= s.version6Epoch {
+		item.Header.SettledEpoch = item.Header.CommitEpoch
 	}
 	size := len(s.items)
 	s.items = item.AppendTo(s.items)

@@ -205,6 +205,7 @@ func (c *Consumer) handleEvent(event feedreader.Event) {
 func (c *Consumer) applyChange(change *feedreader.Change) {
 	c.cluster.Counts["feed: change with cause "+string(change.Cause)]++
 	c.copy.applyChange(change)
+	c.observer.checkChangeID(change)
 	var err error
 	switch request := c.observer.requests[string(change.RequestID)]; {
 	case change.IsPartial:

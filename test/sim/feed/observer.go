@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/net/feedreader"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -47,6 +48,8 @@ type Observer struct {
 	// requests are indexed by their ID. acknowledgments are in the order of their time.
 	requests        map[string]*command.Command
 	acknowledgments []acknowledgment
+	// requestIDsByChange has the changes of all consumers, also those that a rollback has discarded.
+	requestIDsByChange map[string]string
 }
 
 type observedSnapshot struct {
@@ -66,7 +69,7 @@ type acknowledgment struct {
 // StartObserver must precede the writes of all clients.
 func StartObserver(c *sim.Cluster) *Observer {
 	o := &Observer{cluster: c, snapshots: map[base.Snapshot]*observedSnapshot{}, requests: map[string]*command.Command{}}
-	c.ObserveRequest = o.recordRequest
+	c.ObserveRequest, o.requestIDsByChange = o.recordRequest, map[string]string{}
 	o.readSnapshots()
 	return o
 }
@@ -86,6 +89,17 @@ func (o *Observer) recordRequest(request *command.Request) func(*command.Respons
 			o.acknowledgments = append(o.acknowledgments, acknowledgment{requestID, response.Generation, submittedAt})
 		}
 	}
+}
+
+// checkChangeID fails if another request has had the ID of change, in any history.
+func (o *Observer) checkChangeID(change *feedreader.Change) {
+	if change.IsPartial {
+		return // It can lack the part with the request ID.
+	}
+	if earlier, isKnown := o.requestIDsByChange[change.ID]; isKnown && earlier != string(change.RequestID) {
+		o.cluster.Failf("feed: the request IDs %q and %q have the same change ID=%s", earlier, change.RequestID, change.ID)
+	}
+	o.requestIDsByChange[change.ID] = string(change.RequestID)
 }
 
 func (o *Observer) readSnapshots() {

@@ -367,26 +367,6 @@ func TestRetentionCountsFromFloor(t *testing.T) {
 	})
 }
 
-func TestStartFromCopiedDisksEndsLaterCursor(t *testing.T) {
-	runSchedule(t, sim.Options{NodeCount: 2, ShardCount: 1}, func(f *fixture) {
-		consumer := f.StartConsumer(expectError(feedreader.ErrExpired))
-		var backups []sim.Backup
-		for _, p := range f.Processes {
-			backups = append(backups, p.CopyDisk())
-		}
-		f.RunFor(10 * time.Second)
-		consumer.Stop()
-		simtest.CutPowerOfAll(f.Processes)
-		for index, p := range f.Processes {
-			p.RestoreDisk(backups[index])
-		}
-		simtest.StartAllExcept(f.Cluster)
-		f.RunFor(30 * time.Second)
-		consumer.Start()
-		f.waitForError(consumer)
-	})
-}
-
 func TestDisabledFeedStoresNothing(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed}, func(c *sim.Cluster) {

@@ -1,0 +1,42 @@
+# The history of a change and of a cursor
+
+A recovery reuses log indexes, and a start from copied disks reuses epochs. Independent tests showed that the feed confused such histories in both directions.
+IDs and cursors of version 5 had to stay valid, also for its Go clients, which compute the IDs themselves. So no text and no page has changed its format.
+
+## IDs
+
+The ID of a single-tag change has the shard, an epoch and the index. The entry's own epoch is unique, because a promotion starts above every epoch of the fenced site.
+Version 5 used the epoch of the oldest intent, so the question was where to switch.
+
+| Option | Problem |
+|---|---|
+| Everywhere | A change that is read before and after the upgrade gets two IDs |
+| Where a replica learns the cluster version | The replicas learn it at different entries |
+| At an epoch that the controller chooses at the upgrade | A node without controllers serves later epochs before it knows the setting |
+| At the first generation that begins at version 6 (chosen) | An upgraded cluster has the old IDs until its first promotion, so a forced recovery before that can still reuse one |
+
+The settings have that epoch, and a node serves a generation only with its settings. A cluster that is created at version 6 has the new IDs from the start.
+A start from copies of all disks repeats terms, epochs and indexes, and so IDs. It ends every later cursor.
+
+## Cursors
+
+A cursor is a snapshot, whose time tells two histories apart. Only a catalog can check that, and only the promoted nodes had the earlier one.
+
+| Option | Problem |
+|---|---|
+| The reader asks all nodes | After two promotions no node knows, and earlier clients ask only one |
+| Store the gaps in the catalog's times in the settings | It depends on clocks, and on a bound of their number |
+| Each node keeps the kept snapshots of earlier generations (chosen) | One record and two kinds of message |
+
+A promoted node derives that `epoch.Ancestry` from its catalog, and any other copies it from a neighbor. Until then it gives no verdict.
+A generation whose catalog no node has at the upgrade is still checked only by its epoch.
+
+## Switchovers
+
+Only the secondary site stores that it is complete, but during a switchover either can be promoted. Both sites could store it, at the price of a second protocol for a state that lasts seconds.
+Instead the feed has its own floor, which stands still from the start of a switchover until the new primary site can no longer be promoted. Afterwards it is also limited by what the secondary site reports,
+because the stored floor can describe the other one. The check of the primary copy remains for a controller of version 5.
+
+## Not done
+
+- The old primary site has stored no progress when a switchover begins. If it restarts and is promoted before it has, an intact cursor can still get `changes_lost`. This is by reading.

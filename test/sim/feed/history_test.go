@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/net/feedreader"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+func (f *fixture) promoteAndRejoin() {
+	site := f.GetTopology().PrimarySite
+	f.PromoteAfterLoss(site, promotion.PromoteOptions{})
+	f.Rejoin(site)
+	f.WaitUntilSettled()
+	f.RunFor(5 * time.Second)
+}
+
+func (f *fixture) switchOver() {
+	site := f.GetTopology().PrimarySite.GetOther()
+	f.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[site]})
+	simtest.WaitForSwitchoverEnd(f.Cluster, site)
+	f.WaitUntilSettled()
+}
+
+// recoveries move the first nodes that a consumer asks further and further from those of its cursor's generation.
+var recoveries = map[string]func(f *fixture){
+	"none":      func(*fixture) {},
+	"promotion": (*fixture).promoteAndRejoin,
+	"failback": func(f *fixture) {
+		f.promoteAndRejoin()
+		f.switchOver()
+	},
+	"three promotions and a restart": func(f *fixture) {
+		for range 3 {
+			f.promoteAndRejoin()
+		}
+		simtest.CutPowerOfAll(f.Processes)
+		simtest.StartAllExcept(f.Cluster)
+		f.WaitUntilSettled()
+	},
+}
+
+func runRecoveries(t *testing.T, script func(f *fixture, runRecovery func(*fixture))) {
+	t.Parallel()
+	for name, runRecovery := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, sim.Options{NodeCount: 2, ShardCount: 1}, func(f *fixture) { script(f, runRecovery) })
+		})
+	}
+}
+
+func TestStartFromCopiedDisksEndsLaterCursor(t *testing.T) {
+	runRecoveries(t, func(f *fixture, runRecovery func(*fixture)) {
+		consumer := f.StartConsumer(expectError(feedreader.ErrLost))
+		var backups []sim.Backup
+		for _, p := range f.Processes {
+			backups = append(backups, p.CopyDisk())
+		}
+		f.RunFor(10 * time.Second)
+		consumer.Stop()
+		simtest.CutPowerOfAll(f.Processes)
+		for index, p := range f.Processes {
+			p.RestoreDisk(backups[index])
+		}
+		simtest.StartAllExcept(f.Cluster)
+		f.RunFor(30 * time.Second)
+		runRecovery(f)
+		consumer.Start()
+		f.waitForError(consumer)
+	})
+}
+
+func TestBacklogOfEarlierGenerationHasItsCursors(t *testing.T) {
+	runRecoveries(t, func(f *fixture, runRecovery func(*fixture)) {
+		consumer := f.StartConsumer(Options{})
+		consumer.Stop()
+		start := consumer.GetSnapshot()
+		f.CommitTransaction(f.MakePut("note", 100))
+		f.RunFor(5 * time.Second)
+		runRecovery(f)
+		consumer.Start()
+		f.WaitUntil("the next cursor", time.Minute, func() bool { return consumer.GetSnapshot() != start })
+		require.Equal(t, start.Generation, consumer.GetSnapshot().Generation)
+		consumer.CheckCompleteness()
+		require.Len(t, consumer.ListChanges(), 1)
+	})
+}
+
+// submitPuts sends puts to the leader of shard 0, each in its own entry, and waits for no response.
+func (f *fixture) submitPuts(name string) {
+	for index := range 20 {
+		put := command.Command{RequestID: fmt.Append(nil, name, index), Writes: []command.Write{f.MakePut(fmt.Sprint(name, index), 10)}}
+		f.FindLeader(0).SubmitRequest(command.Request{Command: command.AppendCommand(nil, &put)}, func(*command.Response) {})
+	}
+}
+
+// The intent of the transfer is open in both sites while they write different puts at the same indexes.
+func TestPromotionReusesNoChangeID(t *testing.T) {
+	runSchedule(t, sim.Options{NodeCount: 2, ShardCount: 2}, func(f *fixture) {
+		consumer := f.StartConsumer(Options{IncludesSingleSite: true, MayBePartial: func() bool { return true }})
+		credit := command.Write{Key: append(f.GetKeyPrefix(1), "note"...), Value: []byte("1")}
+		transfer := command.Command{RequestID: []byte("transfer"), Writes: []command.Write{credit, f.MakePut("note", 10)}}
+		voter := f.GetLayout(0)[2]
+		lastIndex := voter.GetGroup(0).GetLastID().Index
+		f.FindLeader(1).SubmitRequest(command.Request{Shard: 1, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true}, func(*command.Response) {})
+		f.WaitUntil("the prepare in the secondary site", time.Second, func() bool { return voter.GetGroup(0).GetLastID().Index > lastIndex })
+		f.Network.CutLink()
+		f.submitPuts("dropped")
+		f.WaitUntil("the changes of the outage", time.Minute, func() bool { return len(consumer.ListChanges()) >= 20 })
+
+		var submitAfterPromotion func()
+		submitAfterPromotion = func() {
+			if leader := f.FindLeader(0); leader == nil || leader.Spec.Site != simtest.West || leader.GetGroup(0).GetCommitIndex() < leader.GetGroup(0).GetLastID().Index {
+				f.Schedule(100*time.Microsecond, submitAfterPromotion)
+				return
+			}
+			f.submitPuts("promoted")
+		}
+		submitAfterPromotion()
+		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{KeepsAllWrites: true, ConfirmDataLoss: sim.ClusterName})
+		consumer.CheckCompleteness()
+		require.Equal(t, base.Generation(2), consumer.GetSnapshot().Generation)
+		require.GreaterOrEqual(t, len(consumer.ListChanges()), 20)
+	})
+}
