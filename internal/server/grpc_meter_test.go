@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -19,9 +20,11 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
@@ -80,6 +83,29 @@ func checkCallRelease(t *testing.T) {
 	synctest.Wait()
 	require.Zero(t, meter.callCount.Load())
 	require.Zero(t, connection.receivingCount)
+}
+
+// The library holds a response until its caller reads it, and only those of gets, scans and batches are refused.
+func TestKnownIssueUnreadAdminResponsesExceedMemory(t *testing.T) {
+	connection := &meteredConnection{memory: semaphore.NewWeighted(maxBufferMemory), streams: makeOpenStreams()}
+	connection.streams.scanReceived(makeOpenStream())
+	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}})
+	sumUnreadSizes := func(method string, response proto.Message) (sum int) {
+		for sum <= maxBufferMemory {
+			call, err := (&callMeter{}).admitCall(ctx, &tap.Info{FullMethodName: method})
+			require.NoError(t, err)
+			_, err = meterUnaryCall(call, &twinkvv1.GetRequest{}, &grpc.UnaryServerInfo{}, func(context.Context, any) (any, error) { return response, nil })
+			if err != nil {
+				break
+			}
+			sum += proto.Size(response)
+		}
+		return sum
+	}
+	padding := strings.Repeat("x", 1<<20)
+	require.LessOrEqual(t, sumUnreadSizes(twinkvv1.KV_Get_FullMethodName, &twinkvv1.GetResponse{Value: []byte(padding)}), maxUnsentSize)
+	size := sumUnreadSizes(twinkvv1.Admin_GetStatus_FullMethodName, &twinkvv1.Status{Headline: padding})
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, maxBufferMemory) })
 }
 
 type readyStatusSource struct{ statusSource }

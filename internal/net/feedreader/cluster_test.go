@@ -44,7 +44,7 @@ type testCluster struct {
 	mutex sync.Mutex
 	// Each epoch from 1 to below lastEpoch has a snapshot after it.
 	lastEpoch, safeEpoch base.Epoch
-	logs                 [testShardCount][]loggedItem
+	logs                 map[base.ShardID][]loggedItem
 	transferCount        int
 	adjustBounds         func(feed.BoundsRequest, *feed.Bounds)
 	// onlyServingNode, unless it is zero, is the only one that lists snapshots.
@@ -65,10 +65,14 @@ type testNode struct {
 
 // runCluster runs test on a simulated clock.
 func runCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	runClusterWithShards(t, testShardCount, test)
+}
+
+func runClusterWithShards(t *testing.T, shardCount int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, lastEpoch: 1, safeEpoch: base.MaxEpoch - 1, readCounts: map[base.NodeID]int{},
-			topology:     &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, learnerID}}, testShardCount)},
+			t: t, lastEpoch: 1, safeEpoch: base.MaxEpoch - 1, readCounts: map[base.NodeID]int{}, logs: map[base.ShardID][]loggedItem{},
+			topology:     &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, learnerID}}, shardCount)},
 			adjustBounds: func(feed.BoundsRequest, *feed.Bounds) {},
 			getStatus:    func(base.NodeID, base.ShardID) feed.Status { return feed.StatusOK },
 		}
@@ -102,7 +106,7 @@ func (c *testCluster) addEpoch(count int) {
 		header := feed.Header{
 			Attempt: transaction.AttemptID{Term: 1, Sequence: uint64(c.transferCount), Home: base.ShardID(home)}, CommitEpoch: c.lastEpoch, PartCount: 2,
 		}
-		for _, shard := range []int{home, (home + 1 + c.transferCount%7) % testShardCount} {
+		for _, shard := range []base.ShardID{base.ShardID(home), base.ShardID(home+1+c.transferCount%7) % testShardCount} {
 			write := feed.Write{Key: fmt.Appendf(nil, "%d/%d", shard, c.transferCount), Value: make([]byte, 100)}
 			c.logs[shard] = append(c.logs[shard], loggedItem{c.lastEpoch, feed.Item{HasHeader: true, IsPart: true, Header: header, Write: write}})
 			header.PartCount = 0

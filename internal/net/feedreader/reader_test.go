@@ -1,16 +1,21 @@
 package feedreader
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func (c *testCluster) requireEachTransferOnce(events []Event, err error) {
@@ -79,6 +84,31 @@ func TestMemoryIsBoundedInWindowOfManyBuffers(t *testing.T) {
 				require.Less(t, reader.window.joiner.heldSize, 3*bufferSize)
 			}
 		}))
+	})
+}
+
+// Each page has at least one write of its shard, so nearly all parts are held before the first transaction is complete.
+// The sizes are 1/32 of those of a server's buffer and of the largest transaction.
+func TestKnownIssueFeedCannotPassLargeMultiTagTransactions(t *testing.T) {
+	const bufferSize, transactionCount, partCount, valueSize = 1 << 20, 100, 64, 2 << 10
+	runClusterWithShards(t, transactionCount*partCount, func(t *testing.T, c *testCluster) {
+		for shard := range base.ShardID(transactionCount * partCount) {
+			home := shard % transactionCount
+			header := feed.Header{Attempt: transaction.AttemptID{Term: 1, Sequence: 1, Home: home}, CommitEpoch: 1}
+			if shard == home {
+				header.PartCount = partCount
+			}
+			write := feed.Write{Key: fmt.Append(nil, shard), Value: make([]byte, valueSize)}
+			c.logs[shard] = []loggedItem{{1, feed.Item{HasHeader: true, IsPart: true, Header: header, Write: write}}}
+		}
+		c.addEpoch(0)
+		events, err := c.readAll(Options{BufferSize: 32 * bufferSize}, nil)
+		require.ErrorIs(t, err, ErrFinished)
+		require.Len(t, events, transactionCount+1)
+		if _, err = c.readAll(Options{BufferSize: bufferSize}, nil); !errors.Is(err, ErrFinished) {
+			require.ErrorIs(t, err, command.ErrLimitExceeded)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, ErrFinished) })
 	})
 }
 

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -104,5 +106,28 @@ func TestRestartedNodesExposeRolledBackControllers(t *testing.T) {
 		}
 		sim.MakeGroupStart(c.GetControllers())()
 		requireNoAdmission(c, t, c.GetNodes())
+	})
+}
+
+// The leader admits the mounted disk under a new replica ID. That disk has the group's ID, so it gets no image with the new one.
+func TestKnownIssueRemountedControllerNeverVotesAgain(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		controllers := simtest.ListSiteControllers(c, simtest.East)
+		follower := controllers[slices.IndexFunc(controllers, func(p *sim.Process) bool { return p != c.GetControllerLeader() })]
+		startAndGetRole := func() string {
+			follower.Start()
+			c.RunFor(time.Minute)
+			nodes := c.RunAdmin(&twinkvv1.GetStatusRequest{}).(*twinkvv1.Status).Nodes
+			return nodes[slices.IndexFunc(nodes, func(node *twinkvv1.NodeStatus) bool { return node.Name == follower.Spec.Name })].ControllerRole
+		}
+		mount := follower.UnmountDisk()
+		require.Equal(t, "voter", startAndGetRole())
+		mount()
+		role := startAndGetRole()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "voter", role) })
+		follower.WipeDisk()
+		require.Equal(t, "voter", startAndGetRole())
 	})
 }

@@ -167,6 +167,25 @@ func TestLimitFalseClientReportAmendsVerdict(t *testing.T) {
 	})
 }
 
+// The leases have expired, so the nodes store the state ID that any client with the write role reports. State 2 never began.
+func TestKnownIssueFalseClientReportRefusesTrueEvidence(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		evidence := c.DestroySite(simtest.East)
+		evidence.HighestAckedStateID = 1
+		c.RunFor(10 * time.Second)
+		c.ReportState(simtest.West, 1, 2)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		if err != nil {
+			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
+			require.ErrorContains(t, err, "a client has told")
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
+}
+
 // A fence with false evidence reaches only one node, and fails. The corrected fence reaches only the other two.
 func TestCorrectedFenceReplacesFailedOne(t *testing.T) {
 	t.Parallel()

@@ -1,15 +1,19 @@
 package transactions
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 // acknowledgeWithoutDecide runs a transfer from home to other whose decide never leaves the home's leader.
@@ -258,5 +262,20 @@ func TestThirdNodeRelaysBetweenLeaders(t *testing.T) {
 		require.Equal(t, []*sim.Process{homeNode, otherNode}, []*sim.Process{f.FindLeader(f.home), f.FindLeader(f.other)})
 		f.requireBalances(64, 136)
 		heal()
+	})
+}
+
+// A wrong MTU passes only heartbeats. Each leader commits with its other voters, and sends its steps directly to the other.
+func TestKnownIssueWrongMTUBetweenLeadersFailsTransactions(t *testing.T) {
+	runScheduleWithOptions(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 6}, func(f *fixture) {
+		leaders := []*sim.Process{f.FindLeader(f.home), f.FindLeader(f.other)}
+		f.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.IsLivenessCheck() || !slices.Contains(leaders, frame.From) || !slices.Contains(leaders, frame.To)
+		}
+		f.RunFor(10 * time.Second)
+		f.requireApplied(f.startWrite(f.makeAddition(f.home, 1)))
+		f.requireApplied(f.startWrite(f.makeAddition(f.other, 1)))
+		code := f.waitForResponse(f.startTransfer(f.home, f.other, 1)).Code
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
 	})
 }
