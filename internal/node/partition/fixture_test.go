@@ -77,7 +77,7 @@ func newMemberOf(t testing.TB, cluster *topology.Topology, self topology.Node) *
 			health := membership.Reachable | membership.Steady | membership.Stable
 			state := PeerState{Store: node.GetStore(), Health: health, ExchangesMessages: true, UnshiftedEchoedAt: env.Never}
 			for _, other := range cluster.Nodes {
-				if other.Site != node.Site {
+				if other.ID != node.ID {
 					state.SteadyPeers = append(state.SteadyPeers, other.ID)
 				}
 			}

@@ -35,7 +35,7 @@ type PeerState struct {
 	DeliveredAt env.Instant
 	// HasMTUFault is set while large packets to or from the peer are lost.
 	HasMTUFault bool
-	// SteadyPeers are the nodes of its opposite site that the peer is in contact with.
+	// SteadyPeers are the nodes that the peer is in contact with. Those of its own site may be absent before version.V6.
 	SteadyPeers []base.NodeID
 	Storage     diskhealth.Report
 	// TopologyVersion is zero unless the peer's heartbeats carry it.

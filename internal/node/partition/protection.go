@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
@@ -32,13 +33,14 @@ func (r *replica) hasQuorumInPrimarySite() bool {
 	})
 }
 
-// areFollowersConnected presumes a connection within a site, for which heartbeats have no list of peers.
+// areFollowersConnected presumes a connection within a site before version.V6, when a heartbeat may list no peer of that site.
 func (p *Partition) areFollowersConnected(a, b raft.Member) bool {
 	isSteadyAt := func(observer, subject raft.Member) bool {
 		remote := p.findPeer(observer.ID.GetNode())
 		return remote != nil && slices.Contains(remote.SteadyPeers, subject.ID.GetNode())
 	}
-	return a.Site == b.Site || isSteadyAt(a, b) || isSteadyAt(b, a)
+	isPresumed := a.Site == b.Site && p.topology.ClusterVersion < version.V6
+	return a.ID == b.ID || isPresumed || isSteadyAt(a, b) || isSteadyAt(b, a)
 }
 
 func (r *replica) isUnderReplicated() bool {

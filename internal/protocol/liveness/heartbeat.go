@@ -57,7 +57,7 @@ type Heartbeat struct {
 	hasSlowProbe bool
 	// isOnlyLatePeer is set with hasSlowProbe if those of all other nodes in the receiver's site have been in time.
 	isOnlyLatePeer bool
-	// steadyPeers are the nodes in the other site that the sender is in contact with.
+	// steadyPeers are the nodes that the sender is in contact with. A binary before version.V6 omits those of its own site.
 	steadyPeers []base.NodeID
 }
 
@@ -122,7 +122,7 @@ func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
 	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.slowness.isSlow, d.slowness.getAnnouncedPeak(now)
 	for _, p := range d.peers {
-		if p.Site != d.site && p.health.Has(membership.Steady) {
+		if p.health.Has(membership.Steady) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
 		}
 	}

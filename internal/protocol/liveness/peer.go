@@ -90,7 +90,7 @@ func (p *Peer) GetDeliveredInstant() env.Instant { return p.dataPath.deliveredAt
 // GetSyncLatency returns the duration of a log write that the peer last reported.
 func (p *Peer) GetSyncLatency() time.Duration { return p.syncLatency }
 
-// GetSteadyPeers returns the nodes of its opposite site that the peer is in contact with. The slice is immutable.
+// GetSteadyPeers returns the nodes that the peer is in contact with. The slice is immutable.
 func (p *Peer) GetSteadyPeers() []base.NodeID { return p.steadyPeers }
 
 // GetEchoedInstant returns when this process sent the latest heartbeat that the peer has echoed, or zero.

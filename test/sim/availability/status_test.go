@@ -330,3 +330,23 @@ func TestStatusCountsThirdVoterAsSoonAsItProtects(t *testing.T) {
 		})
 	})
 }
+
+func TestStatusOfDisconnectedFollowersInOneSite(t *testing.T) {
+	runStatusScenario(t, func(c *sim.Cluster, layout [topology.SlotCount]*sim.Process) {
+		leader := layout[topology.SlotLeader]
+		defer simtest.CutLinkUntilAsync(c)()
+		c.PollUntil("the protection", time.Minute, func() bool {
+			return c.GetSummary().ThirdVoterShardCount == 1 && c.GetSummary().UnprotectedShardCount == 0
+		})
+		followers := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(simtest.East)), func(p *sim.Process) bool {
+			return p == leader || !simtest.IsVoterIn(leader.GetGroup(0), p)
+		})
+		require.Len(t, followers, 2)
+		heal := c.Network.Block(followers[:1], followers[1:])
+		c.RunFor(2 * sim.MaxStatusStaleness)
+		require.EqualValues(t, 1, simtest.FetchStatusThrough(leader).UnprotectedShardCount)
+		heal()
+		c.RunFor(sim.MaxStatusStaleness)
+		require.Zero(t, simtest.FetchStatusThrough(leader).UnprotectedShardCount)
+	})
+}
