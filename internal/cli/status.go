@@ -220,7 +220,7 @@ func describeCatchUp(catchUp *twinkvv1.CatchUpStatus) string {
 
 func warnIfStale(command *cobra.Command, isStale bool) {
 	if isStale {
-		fmt.Fprintln(command.ErrOrStderr(), "twinkv: no controller leader is reachable, or the site is fenced, so this list may be out of date; "+
+		fmt.Fprintln(command.ErrOrStderr(), "twinkv: no controller leader is reachable, or the other site may have been promoted, so this list may be out of date; "+
 			"its state IDs are no evidence for a fence")
 	}
 }

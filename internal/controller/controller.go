@@ -206,7 +206,7 @@ func (c *Controller) receiveAdminRequest(from base.NodeID, message *controlpb.Ad
 		}
 		state := c.replica.GetState()
 		history := &twinkvv1.GetHistoryResponse{
-			Events: state.Stored.Audit, Stale: !c.isLeading() || state.IsFenced(),
+			Events: state.Stored.Audit, Stale: !c.isLeading() || c.leader.IsStale(),
 			HasOnlyClientRequests: state.Stored.AuditFacts.HasOnlyClientRequests,
 		}
 		c.replica.SendEnvelope(from, controlpb.MakeAdminResponse(message.Id, history, nil))

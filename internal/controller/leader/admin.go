@@ -94,7 +94,9 @@ func (l *Leader) receiveRequest(received *operation, isForThisTerm bool) {
 		grant, err := l.recoveries.ReceiveOffer(received.from, request)
 		l.sendAdminResponse(received.from, received.id, grant, err)
 	case *twinkvv1.ListShardsRequest:
-		l.sendAdminResponse(received.from, received.id, l.statusBuilder.ListShards(l.collectStatusInput()), nil)
+		response := l.statusBuilder.ListShards(l.collectStatusInput())
+		response.Stale = l.IsStale()
+		l.sendAdminResponse(received.from, received.id, response, nil)
 	default:
 		if index := slices.IndexFunc(queue.finished, isSame); index >= 0 {
 			l.answerOperation(queue.finished[index])

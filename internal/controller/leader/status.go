@@ -30,11 +30,16 @@ func (l *Leader) buildStatus() *twinkvv1.Status {
 	return status
 }
 
-// buildStatusResponse marks the status stale while a stopped site waits for admission: the other site may have been
-// promoted, and then the mode and the state ID are outdated.
+// IsStale reports whether a promotion may have superseded the leader's state: its generation is fenced, or its stopped site
+// waits for admission. The response to every query must say so.
+func (l *Leader) IsStale() bool {
+	return l.state.IsFenced() || !l.gate.ColdStart.IsPromotionRuledOut() && l.buildStatus().ServingShardCount == 0
+}
+
+// buildStatusResponse omits the mode's evidence while a stopped site waits for admission. sendAdminResponse handles a fence.
 func (l *Leader) buildStatusResponse() *twinkvv1.Status {
 	status := l.buildStatus()
-	if status.ServingShardCount == 0 && !l.gate.ColdStart.IsPromotionRuledOut() {
+	if l.IsStale() && !l.state.IsFenced() {
 		advice := status.Advice
 		if !l.collectStatusInput().IsConfirmationAdvised(status) {
 			advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."

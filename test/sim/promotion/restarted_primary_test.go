@@ -200,6 +200,11 @@ func TestRestartedSiteMarksItsStatusStale(t *testing.T) {
 		require.Zero(t, status.StateId)
 		require.Contains(t, status.DegradedReasons[0], "dr confirm-no-promotion")
 		require.Contains(t, status.Advice, "nobody has run `twinkv dr fence`, run `twinkv dr confirm-no-promotion")
+		for _, request := range []proto.Message{&twinkvv1.GetHistoryRequest{}, &twinkvv1.ListShardsRequest{}} {
+			response, err := c.GetSiteNodes(simtest.East)[0].CallAdmin(request)
+			require.NoError(t, err)
+			require.True(t, response.(interface{ GetStale() bool }).GetStale(), "request=%T", request)
+		}
 	})
 }
 
