@@ -66,7 +66,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		Admitted: n.isAdmitted, DiskCurrent: n.IsDiskVerified(), Fenced: n.savedIdentity.Fenced,
 		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
 		ConsentedSyncId: uint64(n.agent.GetConsentedSyncID()), CompleteBarrierId: uint64(n.agent.GetCompleteBarrierID()),
-		MaxClusterVersion: uint32(n.options.Versions.Max),
+		MaxClusterVersion: uint32(n.options.Versions.Max), AdmittedStores: n.agent.ListAdmittedStores(),
 	}
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{

@@ -49,6 +49,46 @@ func listDeadStores(view *failover.ClusterView, names []string, logsByShard [][]
 	return stores
 }
 
+// hasDeadSuccessor reports whether the node of store has been admitted with a later store, which is silent and was not retired
+// at the start of this run. No earlier run has then been for that node's present failure.
+func hasDeadSuccessor(view *failover.ClusterView, store base.StoreID) bool {
+	node := view.FindNode(store.GetNode())
+	if node == nil || node.State == topology.NodeRemoved || view.FindState(node.ID) != nil {
+		return false
+	}
+	return slices.ContainsFunc(view.ListIntact(0, 1), func(other failover.NodeResponse) bool {
+		return slices.Contains(other.State.AdmittedStores, uint32(node.GetStore()))
+	})
+}
+
+// addEarlierRuns adds the shards that earlier runs for the dead stores of names have forced. A store with hasDeadSuccessor
+// counts only if this run has found one of its shards without a majority, so that its recovery was unfinished.
+func addEarlierRuns(report *twinkvv1.ShardRecoveryReport, view *failover.ClusterView, names []string, logsByShard [][]lineage.ReplicaLog) {
+	isMemberOfListedShard := map[base.StoreID]bool{}
+	for _, affected := range report.Shards {
+		for _, log := range logsByShard[affected.Shard] {
+			for _, member := range log.ComputeLatest().Config.Members {
+				isMemberOfListedShard[member.ID.GetStore()] = true
+			}
+		}
+	}
+	var deadStores, formerStores []base.StoreID
+	for _, store := range listDeadStores(view, names, logsByShard) {
+		if hasDeadSuccessor(view, store) && !isMemberOfListedShard[store] {
+			formerStores = append(formerStores, store)
+		} else {
+			deadStores = append(deadStores, store)
+		}
+	}
+	listShards := func(stores []base.StoreID) []*twinkvv1.AffectedShard {
+		return listRecoveredShards(view, logsByShard, raft.RecoveryMajorityLoss, func(voter base.StoreID) bool { return slices.Contains(stores, voter) })
+	}
+	addEarlierRecoveries(report, listShards(deadStores))
+	if shards := listShards(formerStores); countCompleteShards(shards) < len(shards) {
+		report.Summary += " This verdict omits the recovery from the loss of those nodes' former disks, which `twinkv status` lists."
+	}
+}
+
 // listRecoveredShards describes each shard whose last recovery is of kind, belongs to the current generation, and replaced
 // a voter that satisfies isSelected.
 func listRecoveredShards(

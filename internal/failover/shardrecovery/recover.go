@@ -9,11 +9,9 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/proof"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
@@ -73,9 +71,7 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 			err = errors.Join(errors.New("some shards are not forced yet"), err)
 		}
 	}
-	deadStores := listDeadStores(view, options.DeadNodes, logsByShard)
-	addEarlierRecoveries(report, listRecoveredShards(view, logsByShard, raft.RecoveryMajorityLoss,
-		func(voter base.StoreID) bool { return slices.Contains(deadStores, voter) }))
+	addEarlierRuns(report, view, options.DeadNodes, logsByShard)
 	report.Summary += explainRejections(report) + explainManualPolicy(view, report)
 	return report, err
 }

@@ -34,6 +34,16 @@ func (a *Agent) saveCopy(next *controlpb.ClusterState) {
 // GetControllerRecoveryNumber changes when `dr recover-controllers` has replaced the controllers.
 func (a *Agent) GetControllerRecoveryNumber() uint32 { return a.controlCopy.saved.GetRecoveryNumber() }
 
+// ListAdmittedStores returns the stores that are admitted and not retired in the saved copy of the current generation.
+func (a *Agent) ListAdmittedStores() (stores []uint32) {
+	for _, record := range selectGeneration(a.controlCopy.saved, a.host.GetIdentity().Generation).GetNodes() {
+		if record.DiskId != 0 {
+			stores = append(stores, uint32(base.MakeStoreID(base.NodeID(record.Node.Spec.Id), base.StoreSerial(record.Node.StoreSerial))))
+		}
+	}
+	return stores
+}
+
 // isFromReplacedGroup reports whether `dr recover-controllers` has replaced the sender of a directive with term.
 func (a *Agent) isFromReplacedGroup(header *wire.Header, term uint64) bool {
 	return base.Term(term).GetRecoveryNumber() < selectGeneration(a.controlCopy.saved, header.Generation).GetRecoveryNumber()

@@ -140,3 +140,33 @@ func TestRemovalAfterRecoveryNeedsNoConfirmation(t *testing.T) {
 		require.NoError(t, c.TryAdmin(&twinkvv1.RemoveNodeRequest{Name: spare.Spec.Name}))
 	})
 }
+
+// The nodes return on new disks, and fail again before any log names their new stores.
+func TestLossOfNewDiskListsNoRecoveryOfFormerDisk(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		heal := simtest.LoseWriteBehindCutLink(c)
+		deadNodes := simtest.HoldDownNodes(layout[:topology.SlotSecondaryVoter]...)
+		heal()
+		c.RunFor(3 * time.Second)
+		requireRecoveryVerdict(c, t, verdict.PossibleDataLoss, deadNodes...)
+		simtest.RunPuts(c, 1)
+		requireRecoveryVerdict(c, t, verdict.PossibleDataLoss, deadNodes...) // A rerun lists the first run.
+
+		returned := layout[:topology.SlotSecondaryVoter]
+		c.Network.Block(returned, c.GetNodes()) // They reach only the controllers, and get no replica.
+		for _, p := range returned {
+			p.WipeDisk()
+			simtest.Release(p)
+			c.WaitUntil("the admission", time.Minute, func() bool { return p.GetNode() != nil && p.GetNode().IsServing() })
+		}
+		c.RunFor(time.Second)
+		simtest.HoldDownNodes(returned...)
+		c.RunFor(3 * time.Second)
+		report, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
+		require.NoError(t, err)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict, report.Summary)
+		require.Empty(t, report.Shards)
+		require.Contains(t, report.Summary, "former disks")
+		require.Len(t, c.GetSummary().MissingWrites, 1)
+	})
+}
