@@ -44,13 +44,21 @@ func (t nodeThread) Await(ctx context.Context, start func(done func())) error {
 
 // newBackend samples requests until ctx ends.
 func (p *Process) newBackend(ctx context.Context, machineLoop *loop.Loop, machine *node.Node) *backend {
-	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue(), sampler: hotspot.StartSampler(ctx)}
+	b := &backend{Node: machine, loop: machineLoop, queue: newRequestQueue()}
+	b.sampler = hotspot.StartSampler(ctx, b.getShardCount)
 	b.drain = b.drainRequests
 	b.admin = admin.NewService(nodeThread{machineLoop}, machine, admin.Options{
 		ReadThreadTime: admin.ReadThreadTime,
 		Self:           p.Self.Node, Peers: p.getEndpoints(), Sampler: b.sampler,
 	})
 	return b
+}
+
+func (b *backend) getShardCount() int {
+	if current := b.GetTopology(); current != nil {
+		return len(current.Layouts)
+	}
+	return 0
 }
 
 func (p *Process) startServer(b *backend) (*server.Server, error) {

@@ -6,7 +6,8 @@
 // # Accuracy
 //
 //   - Rates come from a random sample of the last 5 to 10 s, of at most 8,192 requests at each node. They count attempts,
-//     including refused ones. A scan counts for each shard that it visits, and for no key.
+//     including refused ones. A scan counts for each shard that it visits, and for no key. A multi-tag transaction
+//     counts for each shard that it writes, at the node that leads its home.
 //   - A shard or key is listed from 8 samples on. On a busy node that needs about 0.3% of its requests. The relative error
 //     is about 1/√samples, so the order of rows with few samples means little.
 //   - A size estimates keys, values, history and request IDs on disk, after compression. It omits unflushed writes, is up

@@ -35,7 +35,7 @@ func (s *Sampler) ComputeReport(now time.Time) Report {
 				ratesByShard[shard] = &twinkvv1.RequestRate{}
 			}
 			addToRate(report.Total, weight, sampled.commandSize)
-			addToRate(ratesByShard[shard], weight, sampled.commandSize)
+			addToRate(ratesByShard[shard], weight*sampled.shardWeight, sampled.partSize)
 			if ratesByShard[shard].SampleCount == minSampleCount {
 				report.Shards = append(report.Shards, &twinkvv1.HotShard{Shard: uint32(shard), Rate: ratesByShard[shard]})
 			}

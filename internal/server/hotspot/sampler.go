@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 const (
@@ -25,12 +26,30 @@ const (
 // sample is one request.
 type sample struct {
 	priority uint64
-	shard    base.ShardID
 	// commandSize is zero for a read.
 	commandSize int
+	// shard is that of key, if there is one. partSize is its share of commandSize. shardWeight is the inverse of the
+	// probability that the choice of key selects shard among those of the request.
+	shard       base.ShardID
+	partSize    int
+	shardWeight float64
 	// key is a random one of the keyCount keys that the request gets or writes. writeSize is its size with its value.
 	key                 string
 	keyCount, writeSize int
+}
+
+// selectPart attributes a multi-tag transaction with writes to shard instead of its home.
+func (s *sample) selectPart(writes []command.Write, shard base.ShardID, shardCount int) {
+	var partWriteCount, partSize, totalSize int
+	for _, write := range writes {
+		size := len(write.Key) + len(write.Value)
+		totalSize += size
+		if topology.ComputeShard(write.Key, shardCount) == shard {
+			partWriteCount, partSize = partWriteCount+1, partSize+size
+		}
+	}
+	s.shard, s.shardWeight = shard, float64(len(writes))/float64(partWriteCount)
+	s.partSize = max(s.commandSize*partSize/max(totalSize, 1), 1)
 }
 
 // window holds exactly those requests since startedAt whose priority is below threshold.
@@ -61,6 +80,8 @@ func (w *window) addSample(added sample) {
 type Sampler struct {
 	// drawRandom returns a uniform number below its argument, on any goroutine.
 	drawRandom func(uint64) uint64
+	// getShardCount returns zero while the node has no shard map, on any goroutine.
+	getShardCount func() int
 	// threshold repeats current.threshold, so that only a sampled request takes the mutex.
 	threshold atomic.Uint64
 
@@ -69,8 +90,8 @@ type Sampler struct {
 }
 
 // StartSampler returns a Sampler that starts a new window every windowDuration, until ctx ends.
-func StartSampler(ctx context.Context) *Sampler {
-	s := newSampler(time.Now(), rand.Uint64N)
+func StartSampler(ctx context.Context, getShardCount func() int) *Sampler {
+	s := newSampler(time.Now(), rand.Uint64N, getShardCount)
 	go func() {
 		for {
 			select {
@@ -84,8 +105,8 @@ func StartSampler(ctx context.Context) *Sampler {
 	return s
 }
 
-func newSampler(now time.Time, drawRandom func(uint64) uint64) *Sampler {
-	s := &Sampler{drawRandom: drawRandom, current: window{startedAt: now, threshold: priorityCount}}
+func newSampler(now time.Time, drawRandom func(uint64) uint64, getShardCount func() int) *Sampler {
+	s := &Sampler{drawRandom: drawRandom, getShardCount: getShardCount, current: window{startedAt: now, threshold: priorityCount}}
 	s.startWindow(now)
 	return s
 }
@@ -107,7 +128,7 @@ func (s *Sampler) ObserveRequests(requests []command.Request) {
 }
 
 func (s *Sampler) addRequest(request *command.Request, priority uint64) {
-	added := sample{priority: priority, shard: request.Shard, commandSize: len(request.Command)}
+	added := sample{priority: priority, shard: request.Shard, commandSize: len(request.Command), partSize: len(request.Command), shardWeight: 1}
 	switch {
 	case request.Command != nil:
 		var decoded command.Command
@@ -115,6 +136,9 @@ func (s *Sampler) addRequest(request *command.Request, priority uint64) {
 			write := decoded.Writes[s.drawRandom(uint64(len(decoded.Writes)))]
 			added.key, added.keyCount = string(write.Key), len(decoded.Writes)
 			added.writeSize = len(write.Key) + len(write.Value)
+			if shardCount := s.getShardCount(); request.IsMultiTag && shardCount > 0 {
+				added.selectPart(decoded.Writes, topology.ComputeShard(write.Key, shardCount), shardCount)
+			}
 		}
 	case request.Query.Kind == command.QueryGet:
 		added.key, added.keyCount = string(request.Query.Key), 1

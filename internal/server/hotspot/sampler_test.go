@@ -12,13 +12,16 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 )
 
 var startTime = time.Unix(1, 0)
 
 func newSeededSampler(seed uint64) *Sampler {
-	return newSampler(startTime, rand.New(rand.NewPCG(seed, 0)).Uint64N)
+	return newSampler(startTime, rand.New(rand.NewPCG(seed, 0)).Uint64N, getShardCount)
 }
+
+func getShardCount() int { return 20_000 }
 
 func makeWrite(shard base.ShardID, keys ...string) command.Request {
 	var encoded command.Command
@@ -50,6 +53,31 @@ func TestEstimatesMatchASkewedLoad(t *testing.T) {
 		require.InEpsilon(t, roundCount*107, report.Keys[0].Rate.WrittenBytesPerSecond, 0.15)
 		require.Equal(t, `"read\x1b\xff"`, report.Keys[1].QuotedKey)
 		require.InEpsilon(t, roundCount/2, report.Keys[1].Rate.ReadsPerSecond, 0.15)
+	}
+}
+
+func TestMultiTagTransactionCountsForEachWrittenShard(t *testing.T) {
+	const transferCount = 3000
+	computeShard := func(key string) base.ShardID { return topology.ComputeShard([]byte(key), getShardCount()) }
+	sampler := newSeededSampler(1)
+	for index := range transferCount {
+		payer := fmt.Sprintf("{payer-%d}", index%3)
+		request := makeWrite(computeShard(payer), payer+"/balance", fmt.Sprint(payer, "/entry/", index), "{fees}/balance")
+		request.IsMultiTag = true
+		sampler.ObserveRequests([]command.Request{request})
+	}
+	report := sampler.ComputeReport(startTime.Add(time.Second))
+	require.InDelta(t, transferCount, report.Total.WritesPerSecond, 1e-6)
+	require.Equal(t, `"{fees}/balance"`, report.Keys[0].QuotedKey)
+	for _, key := range report.Keys {
+		require.EqualValues(t, computeShard(string(key.KeyBytes)), key.Shard, key.QuotedKey)
+	}
+	require.Len(t, report.Shards, 4)
+	require.EqualValues(t, computeShard("{fees}"), report.Shards[0].Shard)
+	require.InEpsilon(t, transferCount, report.Shards[0].Rate.WritesPerSecond, 0.15)
+	require.InEpsilon(t, report.Total.WrittenBytesPerSecond/3, report.Shards[0].Rate.WrittenBytesPerSecond, 0.15)
+	for _, shard := range report.Shards[1:] {
+		require.InEpsilon(t, transferCount/3, shard.Rate.WritesPerSecond, 0.15)
 	}
 }
 
@@ -90,7 +118,7 @@ func BenchmarkObserveRequests(b *testing.B) {
 	requests := []command.Request{makeWrite(1, "payment/0000000000000001")}
 	for _, writesPerSecond := range []int{2000, 15_000, 100_000} {
 		b.Run(fmt.Sprint(writesPerSecond, " writes per second"), func(b *testing.B) {
-			sampler := newSampler(startTime, rand.Uint64N)
+			sampler := newSampler(startTime, rand.Uint64N, getShardCount)
 			for index := 0; b.Loop(); index++ {
 				if index%(writesPerSecond*int(windowDuration/time.Second)) == 0 {
 					sampler.startWindow(startTime)

@@ -1,0 +1,8 @@
+# `top` attributed a transfer to its home shard
+
+- **Found by** a model-run independent test.
+- **Symptom.** Beside multi-tag transactions, the hottest key had a wrong shard, and its own shard was not listed.
+- **Cause.** A sample took the request's shard, which for such a transaction is the home.
+- **Fix.** The sample takes the shard of its random key. Its weight is the inverse of the probability of that shard, so a transaction counts once for each shard that it writes, and once for the node.
+- **Test.** `TestMultiTagTransactionCountsForEachWrittenShard`, and the mutation `hotspot-written-shard`.
+- **Cost.** One hash for each write of a sampled multi-tag transaction.
