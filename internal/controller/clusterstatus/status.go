@@ -1,7 +1,6 @@
 package clusterstatus
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 )
 
 const (
-	maxHistoryCount       = 16
 	maxLaggingSampleCount = 32
 	maxNamedNodeCount     = 5
 )
@@ -140,21 +138,4 @@ func (in *Input) findLastBackup() *timestamppb.Timestamp {
 		}
 	}
 	return nil
-}
-
-func (in *Input) listModeChanges(visibleID base.StateID) (changes []*twinkvv1.ModeChange) {
-	for _, event := range slices.Backward(in.State.Stored.Audit) {
-		if (event.Kind == controlpb.EventMode || event.Kind == controlpb.EventPromotion) &&
-			event.StateId <= uint64(visibleID) {
-			// The detail has the original verdict of a promotion, which an amendment may have disproved since.
-			cause := cmp.Or(event.Headline, event.Detail)
-			changes = append(changes,
-				&twinkvv1.ModeChange{Time: event.Time, StateId: event.StateId, Mode: event.Mode, Cause: cause})
-		}
-		if len(changes) == maxHistoryCount {
-			break
-		}
-	}
-	slices.Reverse(changes)
-	return changes
 }

@@ -20,7 +20,9 @@ func TestDashboardAroundPromotion(t *testing.T) {
 	require.NotContains(t, document, "west-2 · unreachable")
 
 	f.RunCommand("dr", "promote")
-	waitForPageText(f.Context, t, url, "All data is in west only")
+	document = waitForPageText(f.Context, t, url, "All data is in west only", "possible-data-loss")
+	// The promoted site cannot know whether east has started async, so no green segment reaches the promotion.
+	require.Regexp(t, `<div id="timeline">.*<div data-tone="unknown" title="unknown for [^>]*></div><div data-tone="bad" title="async for [^>]*></div></div>`, document)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-2", "west-3"))
 	document = waitForPageText(f.Context, t, url, "runbook-majority-loss.md", "64 shards not current in both sites")
 	require.NotContains(t, document, "runbook-primary-loss.md")

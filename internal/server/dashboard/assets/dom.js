@@ -1,6 +1,6 @@
 // Element construction and number formats. Strings always become text nodes, never markup.
 
-export const MODE_TONES = { sync: "good", async: "bad", "sync-recover": "warning" };
+export const MODE_TONES = { sync: "good", async: "bad", "sync-recover": "warning", unknown: "unknown" };
 
 export const findElement = (id) => document.getElementById(id);
 

@@ -20,7 +20,7 @@ export function renderTimeline({ history, observed_at: observedAt }) {
   setChildren("history", ...history.toReversed().map((change) =>
     createElement("li", { "data-tone": MODE_TONES[change.mode] },
       createElement("strong", {}, change.mode),
-      createElement("small", {}, `state ${change.state_id} · ${formatTime(change.time)}`),
+      createElement("small", {}, [change.state_id > 0 && `state ${change.state_id}`, formatTime(change.time)].filter(Boolean).join(" · ")),
       createElement("p", {}, ...createText(change.cause)))));
 }
 
