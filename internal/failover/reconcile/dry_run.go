@@ -26,7 +26,9 @@ func (k previewedKeys) markWrites(next *command.Reapplication) {
 		write := &next.Writes[index]
 		hash := xxhash.Sum64(write.Key)
 		earlier := k[hash]
-		if !write.IsCondition {
+		if next.LastDiverged != 0 && next.IsCommand && write.IsCommutative { // The counter keeps what a diverged entry has done to it.
+			k[hash] = previewedWrite{write.Version, earlier.isRewritten, earlier.decidesKey || !write.IsUpdate}
+		} else if !write.IsCondition {
 			k[hash] = previewedWrite{write.Version, next.LastDiverged != 0, !write.Delete || next.LastDiverged != 0}
 		}
 		if write.PreviewedVersion = earlier.version; earlier.decidesKey {

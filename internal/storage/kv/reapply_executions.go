@@ -83,10 +83,10 @@ func (s *reapplyShard) ListExecutions(
 	return executions, hasRejection, cmp.Or(err, s.markRewoundExecutions(executions, successes, keys))
 }
 
-// listStoredReceipts returns the receipts with fingerprint, oldest first.
-func (s *reapplyShard) listStoredReceipts(fingerprint uint64) (receipts []transaction.Receipt, _ error) {
+// listReceipts returns the receipts with fingerprint in periods, which must be stored.
+func (s *reapplyShard) listReceipts(periods []uint32, fingerprint uint64) (receipts []transaction.Receipt, _ error) {
 	b, handle := s.batch, s.handle
-	for _, period := range handle.listStoredPeriods() {
+	for _, period := range periods {
 		if period >= handle.clock.getOldestLivePeriod() && !handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, s.term.GetRecoveryNumber()) {
 			continue
 		}
@@ -107,7 +107,7 @@ func (s *reapplyShard) listStoredReceipts(fingerprint uint64) (receipts []transa
 }
 
 func (s *reapplyShard) ListPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) (executions []reapply.Execution, _ error) {
-	receipts, err := s.listStoredReceipts(fingerprint)
+	receipts, err := s.listReceipts(s.handle.listStoredPeriods(), fingerprint)
 	var records []command.RequestRecord
 	for _, receipt := range receipts {
 		if computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) < generation {
@@ -115,6 +115,19 @@ func (s *reapplyShard) ListPartExecutions(generation base.Generation, fingerprin
 		}
 	}
 	return executions, cmp.Or(err, s.markRewoundExecutions(executions, records, keys))
+}
+
+// hasLaterPinnedReceipt is transactionShard.hasLaterReceipt for the periods that have expired.
+func (s *reapplyShard) hasLaterPinnedReceipt(candidate *transaction.Intent, generation base.Generation) (bool, error) {
+	recoveryNumber := candidate.Attempt.Term.GetRecoveryNumber()
+	if !candidate.NeedsReceipt(s.handle.Shard) || recoveryNumber <= uint32(generation)*base.RecoveriesPerGeneration {
+		return false, nil
+	}
+	periods := s.handle.listStoredPeriods()
+	receipts, err := s.listReceipts(periods[:len(periods)-periodCount], candidate.Fingerprint)
+	return slices.ContainsFunc(receipts, func(receipt transaction.Receipt) bool {
+		return receipt.HomeRecoveryNumber < recoveryNumber && computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) >= generation
+	}), err
 }
 
 // findMarkerPeriod returns the period of the promotion that ended generation, or an earlier one.

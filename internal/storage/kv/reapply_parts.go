@@ -41,6 +41,9 @@ func (s *transactionShard) CheckReapplication(candidate *transaction.Intent) (re
 		return result, err
 	}
 	isWritten, err := s.hasLaterReceipt(candidate, part.Generation)
+	if !isWritten && err == nil && !part.IsVersion5 {
+		isWritten, err = s.openReapplyShard().hasLaterPinnedReceipt(candidate, part.Generation)
+	}
 	if isWritten {
 		result.Status = command.StatusPartsMissing
 	}

@@ -157,6 +157,9 @@ func (t *Transaction) checkKeys(part *command.Reapplication) (conflict, error) {
 			return t.checkAbsentKey(write)
 		case current > write.Version && t.isCommutative(write):
 			return t.checkChangedCounter(write)
+		case t.isDiverged(current) && t.isCommutative(write) && !t.header.IsMultiTag(): // checkExpiredCounters does this for a part.
+			value, err := t.shard.ReadValue(write.Key)
+			return selectStatus(value.Expiry.Deadline != 0, command.StatusDiverged), err
 		// Every version since the promotion is above the exported ones. An overlapping export has stored an equal one.
 		case current > max(write.Version, t.header.LastDiverged):
 			return command.StatusConditionFailed, nil

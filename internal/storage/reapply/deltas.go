@@ -118,7 +118,7 @@ func (t *Transaction) readCounter(write *command.ExportedWrite) (c counter, _ er
 	exported, _ := command.ParseCounter(write.Value)
 	isComparable := c.isInteger && !c.isAbsent && current.Version != write.Version && current.Expiry.Deadline == 0
 	skipped, err := t.records.loadKeyConflict(write.Key)
-	c.isRebased = skipped.transaction != 0 || isComparable && c.value+write.Delta.Amount != exported
+	c.isRebased = skipped.transaction != 0 || t.isDiverged(current.Version) || isComparable && c.value+write.Delta.Amount != exported
 	return c, err
 }
 

@@ -146,6 +146,9 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 		if header.IsResolution() && !coverage.HasPin && coverage.Tail.containsVersion(execution.Version) && !execution.IsImported {
 			return presenceUnknown // The work list does not say which entries have diverged.
 		}
+		if !hasRequestRecord && header.Part.WriteStep == command.UnwrittenStep && !execution.IsRewound {
+			return presenceUnknown // A delayed prepare can store the intent of a written part again, and a receipt names no attempt.
+		}
 		return presenceAbsent
 	case execution.IsRewound:
 		return presenceUnknown

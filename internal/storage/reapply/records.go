@@ -118,8 +118,8 @@ func (s recordSet) storeMark(key []byte, mark keyMark, transaction base.Version)
 	s.storeKeyRecord(key, string(mark), Record{Transaction: transaction})
 }
 
-// makeAbsenceID names the record which says that a transaction with LastDiverged has deleted key, or given it a ttl. Its loss
-// can only add a conflict, so Progress.StoredRecords omits it.
+// makeAbsenceID names the record which says that a transaction with LastDiverged has deleted key, given it a ttl, or has had
+// a conflict instead of creating it. Its loss can only add a conflict, so Progress.StoredRecords omits it.
 func (s recordSet) makeAbsenceID(key []byte) []byte {
 	return append(makeKeyPrefix(s.generation, key), 0)
 }

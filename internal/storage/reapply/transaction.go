@@ -362,6 +362,9 @@ func (t *Transaction) blockKeys(part *command.Reapplication) error {
 				first := cmp.Or(earlier, keyConflict{transaction: t.header.Version, status: t.Verdict.conflict.status})
 				t.records.storeKeyConflict(write.Key, keyConflict{first.transaction, first.status, isDelta})
 			}
+			if isDelta && write.IsCommutative && !write.IsUpdate && t.header.LastDiverged != 0 { // It would have created the counter.
+				t.records.storeReappliedAbsence(write.Key, t.header.Version)
+			}
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func (m *Merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 		if decoded.Reapplication != nil || decoded.IsExpiration || decoded.CountAdditions() > 0 {
 			inputs = append(inputs, writtenKeys...)
 		}
-		if len(requestIDs) > 0 { // One window of request IDs is cheaper to read than six ranges for each entry.
+		if len(requestIDs) > 0 || decoded.Reapplication != nil { // One window of request IDs is cheaper to read than six ranges for each entry.
 			inputs = append(inputs, recordloss.AllRequests...)
 		}
 	}

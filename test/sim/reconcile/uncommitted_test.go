@@ -258,3 +258,31 @@ func TestSecondExportDoesNotReplaceUnseenWriteOfEarlierExport(t *testing.T) {
 		require.Equal(t, "5", readValue(s, "counter0"))
 	})
 }
+
+// The exported sum lacks the uncommitted value, and a new sum would lack its ttl.
+func TestDroppedAdditionKeepsUncommittedCounterWithTTL(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		put := command.Write{Key: s.MakeKey("quota0"), Value: []byte("5"), Expiry: command.Expiry{TTL: time.Hour.Milliseconds()}}
+		retainUncommittedCommand(s, s.NewWrite(0, command.Command{Writes: []command.Write{put}}), func() { s.CommitTransaction(s.MakeAddition("quota0", 1)) })
+		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyDiverged}, s.ApplyExport(file))
+		require.Equal(t, "5", readValue(s, "quota0"))
+	})
+}
+
+// The first addition has a conflict in another key, so the counter is absent at the second. No uncommitted entry has deleted it.
+// The put builds on a counter that has an uncommitted addition, whatever returns in between.
+func TestDryRunPredictsAdditionsInDivergedShard(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		uncommitted := command.Command{Writes: []command.Write{s.MakePut("state0", 0), s.MakeAddition("balance0", 1)}}
+		retainUncommittedCommand(s, s.NewWrite(0, uncommitted), func() {
+			s.CommitTransaction(s.MakePut("state0", 0), s.MakeAddition("created0", 2))
+			s.CommitTransaction(s.MakeAddition("created0", 4))
+			s.CommitTransaction(s.MakeAddition("balance0", 8))
+			s.CommitTransaction(s.MakePut("balance0", 0))
+		})
+		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyDiverged, reconcile.ReasonKeyChanged}, s.ApplyExport(file))
+		require.Equal(t, []string{"4", "9"}, []string{readValue(s, "created0"), readValue(s, "balance0")})
+	})
+}

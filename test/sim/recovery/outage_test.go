@@ -57,8 +57,10 @@ func (o *outage) crashDuringTransfers() {
 	o.stopTraffic()
 	o.waitForCalls()
 	o.startTransfers()
-	o.Bank.StartBurst()
-	o.RunFor(o.DrawDuration(0, 30*time.Millisecond))
+	for range 4 {
+		o.Bank.StartBurst()
+	}
+	o.RunFor(o.DrawDuration(0, 20*time.Millisecond))
 	for _, p := range o.GetSiteNodes(o.primarySite) {
 		p.HungQueues[env.QueueLog] = true
 	}

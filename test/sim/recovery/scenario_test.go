@@ -84,7 +84,7 @@ func runScenario(seed uint64) seedResult {
 		s.nextSteps = append(s.nextSteps, s.switchSites)
 	}
 	firstCluster := s.drawFirstCluster(random)
-	if s.usesLedgers = *scriptName == "" && *ledgerShare > rand.New(rand.NewPCG(seed, 1)).Float64(); s.usesLedgers {
+	if s.usesLedgers = *scriptName == crashScript || *scriptName == "" && *ledgerShare > rand.New(rand.NewPCG(seed, 1)).Float64(); s.usesLedgers {
 		s.counts["seed with ledgers"]++
 	}
 	for s.Cluster == nil || s.isClusterLost {

@@ -33,6 +33,7 @@ var scripts = map[string]func(*scenario){
 	"signal-at-each-step":                (*scenario).interruptRestoreAtEachStep,
 	"salvage-of-shared-range":            (*scenario).salvageSharedRange,
 	"short-history-restore":              (*scenario).restoreWithShortHistory,
+	crashScript:                          (*scenario).repeatCrashes,
 	"forced-recoveries": func(s *scenario) { // Few seeds otherwise continue a backup from the outage before a forced recovery.
 		s.runMajorityLoss()
 		for range 3 {

@@ -162,13 +162,16 @@ func TestLateRetryIsNotBookedAgain(t *testing.T) {
 		require.False(t, d.retryRequest(addition).Result.Replayed)
 		require.False(t, d.retryRequest(transfer).Result.Replayed)
 		d.waitForRequestExpiry()
-		require.Empty(t, d.applyExports())
+		summary, err := d.exports.TryApply(d.getExports(), false)
+		require.NoError(t, err)
+		require.Equal(t, []int{1, 2}, []int{summary.AppliedCount, summary.SkippedCount})
 		d.requireBalances(71, 130)
 
 		countRequests := func() int64 { return d.FindLeader(0).ComputeChecksum(0).RequestCount }
 		pinnedCount := countRequests()
 		d.releaseRequestIDs()
 		require.Less(t, countRequests(), pinnedCount/2)
+		d.waitForRequestExpiry()
 		require.Empty(t, d.applyExports())
 		d.requireBalances(71, 130)
 	})

@@ -142,6 +142,14 @@ func TestReplayNeedsNoReceiptOfTransferAfterPromotion(t *testing.T) {
 
 // The first promotion drops the whole transfer, and the second one the home's part of its retry.
 func TestApplyDoesNotRepeatPartOfSplitRetry(t *testing.T) {
+	applyAfterSplitRetry(t, func(*disaster) {})
+}
+
+func TestLateApplyDoesNotRepeatPartOfSplitRetry(t *testing.T) {
+	applyAfterSplitRetry(t, (*disaster).waitForRequestExpiry)
+}
+
+func applyAfterSplitRetry(t *testing.T, beforeApply func(*disaster)) {
 	runDisaster(t, func(d *disaster) {
 		var transfer command.Request
 		dropTransactions(d, promotion.PromoteOptions{}, func() { transfer = d.commitTransfer(0, 1, 30) })
@@ -149,6 +157,7 @@ func TestApplyDoesNotRepeatPartOfSplitRetry(t *testing.T) {
 		d.rejoinOldSite()
 		d.splitAtPromotion(0, func() { require.Equal(t, command.StatusApplied, d.retryRequest(transfer).Result.Status) })
 		d.exports.IsLastPromotionSettled = true
+		beforeApply(d)
 		summary, err := d.exports.TryApply(firstExports, false)
 		require.NoError(t, err)
 		d.requireBalances(100, 130)
