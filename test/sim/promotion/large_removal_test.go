@@ -234,7 +234,7 @@ func TestRemovalResumesInEachPhase(t *testing.T) {
 	}
 }
 
-// Within one epoch, the second transaction deletes a key of the first, so they are one unit.
+// Within one epoch, the second transaction deletes a key of the first, and the last write replaces its other key.
 func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 	t.Parallel()
 	simtest.RunSerialUnevenScenario(t, sim.Options{CheckpointSize: 1 << 20}, func(u *simtest.UnevenCluster) {
@@ -262,9 +262,10 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 		summary, err := u.ApplyTransactions(u.Removals[report.Removal.ExportPath], false)
 		require.NoError(t, err)
 		require.Equal(t, 1, summary.AppliedCount)
-		require.Len(t, summary.Conflicts, 2)
+		require.Len(t, summary.Conflicts, 3)
 		require.Equal(t, reconcile.ReasonKeyChanged, summary.Conflicts[0].Reason)
 		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
+		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[2].Reason)
 		require.Equal(t, []base.Version{0, changed.Response.Result.Version, independent.Response.Result.Version},
 			[]base.Version{u.GetVersion(0), u.GetVersion(1), u.GetVersion(2)})
 		for _, write := range []*sim.Operation{independent, first} {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -68,12 +69,21 @@ func (f *fixture) blockLog(shard base.ShardID, isBlocked func() bool) *rule {
 	})
 }
 
-// filterFrame leaves the rest of a frame unchanged from the first item of another kind, and a compressed frame entirely.
+// frameFlagCompressed is in the first byte of the payload.
+const frameFlagCompressed = 2
+
+// filterFrame leaves the rest of a frame unchanged from the first item of another kind. It passes a compressed frame on uncompressed.
 func (f *fixture) filterFrame(frame *sim.Frame) bool {
-	if frame.Header.Kind != wire.KindShardMessages || frame.Payload[0] > 1 {
+	if frame.Header.Kind != wire.KindShardMessages {
 		return true
 	}
 	kept, remaining := slices.Clone(frame.Data[:wire.HeaderSize+1]), frame.Payload[1:]
+	if kept[wire.HeaderSize]&frameFlagCompressed != 0 {
+		var err error
+		remaining, err = zstd.DecodeTo(nil, remaining)
+		require.NoError(f.t, err)
+		kept[wire.HeaderSize] &^= frameFlagCompressed
+	}
 	for len(remaining) > 0 && slices.Contains([]byte{itemRaft, itemEpoch, itemRaftWithEntries, itemTransaction}, remaining[0]) {
 		reader := codec.MakeReader(remaining)
 		next := &item{frame: frame, kind: reader.ReadUint8(), shard: base.ShardID(reader.ReadUvarint())}
