@@ -13,4 +13,4 @@
 - **Cost.** One directory sync for each new store. The file is absent if only an earlier release ran the deleted store, or if it is deleted too; the earlier store then looks like a rolled-back disk.
 - **Elsewhere.** Automatic resumption uses the same offer. `dr import` needs a majority of the voters or a confirmation.
 - **Test.** sim: `TestReadmissionRefusesReplacedStoreUnknownToSurvivors`. On real processes, `dr readmit` refused, and `dr import` kept all 51 writes.
-- **Earlier releases** leave no trace of the deleted store, so a store from below cluster version 5 needs a confirmation: `TestReadmissionOfEarlierReleaseStoreNeedsConfirmation`.
+- **Earlier releases** leave no trace of the deleted store, so a store from below cluster version 5 needs a confirmation: `TestReadmissionOfStoreWithUnrecordedSuccessorNeedsConfirmation`.

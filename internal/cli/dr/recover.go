@@ -166,11 +166,11 @@ func newReadmitCommand(globals *cmdutil.Globals) *cobra.Command {
 		Use:   "readmit NODE...",
 		Short: "Continue the shards that a promotion left unavailable, without waiting for their other replica",
 		Long: "Such a shard resumes by itself once all nodes that missed the promotion are running again.\n" +
-			"Readmit continues it from the named nodes alone. Writes that only an absent node holds are dropped.",
+			"Readmit continues it from the named nodes alone. That needs --confirm-data-loss, because it drops the writes that only an absent store holds.",
 		Args: cobra.MinimumNArgs(1), PostRun: printStatusStep,
 	}
 	var lossConfirmation string
-	cmdutil.AddDataLossFlag(command, &lossConfirmation, "continue from a store of an earlier release, which is not proven to be its node's last one")
+	cmdutil.AddDataLossFlag(command, &lossConfirmation, "drop the writes that only an absent node, or a later store of a named one, holds")
 	command.Flags().Bool("confirm-exported", false, "has no effect, because a readmitted node keeps its earlier store")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		response, err := globals.MakeAdminClient().ReadmitNodes(command.Context(), names, lossConfirmation, func() ([]uint32, error) {

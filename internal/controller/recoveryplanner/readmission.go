@@ -34,8 +34,6 @@ type shardOffer struct {
 	isIncomplete   bool
 	// isReplaced is set if the node or the table of stores cannot rule out a later store than that of logs. It implies isIncomplete.
 	isReplaced bool
-	// isUnproven is set if a later store would have left no record.
-	isUnproven bool
 }
 
 // findGrant returns the unfinished imports of store, or nil.
@@ -66,7 +64,7 @@ func (p *Planner) ReceiveOffer(from base.NodeID, message *controlpb.ShardOffer) 
 		earlierStore != 0 && p.State.GetStores().ClassifyStore(earlierStore, p.State.Topology.Generation-1) != stores.StatusCurrent
 	p.offers[from] = &shardOffer{
 		store: store, logs: logs, importedShards: message.ImportedShards, corruptShards: message.CorruptShards,
-		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced, isUnproven: message.MayHaveUnrecordedSuccessor,
+		isIncomplete: message.Incomplete || isReplaced, isReplaced: isReplaced,
 	}
 	p.hasNewOffer = true
 	shards := findGrant(p.State.Stored.Promotion, store).GetShards()
@@ -260,10 +258,8 @@ func (p *Planner) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb
 			return slices.Contains(ids, log.ID.GetNode())
 		})
 	})
-	if unproven := p.listUnprovenSources(change); len(unproven) > 0 && !isConfirmed {
-		return nil, "", status.Errorf(codes.FailedPrecondition, "the stores of %s are from an earlier release, which records no successor, so they "+
-			"may lack the sync writes since a rebuild; run `twinkv dr import` on the directories of all replicas, including those of the fenced site, "+
-			"or pass --confirm-data-loss CLUSTER_NAME", strings.Join(unproven, ", "))
+	if shardCount > 0 && !isConfirmed {
+		return nil, "", p.refuseUnconfirmedReadmission(shardCount)
 	}
 	if shardCount == 0 && replacedCount > 0 {
 		return nil, "", status.Errorf(codes.FailedPrecondition, "the best offered log of %d shards is in a store that may have been replaced "+
@@ -281,13 +277,20 @@ func (p *Planner) readmitNodes(request *twinkvv1.PlaceShardsRequest) (*controlpb
 	return change, detail, nil
 }
 
-// listUnprovenSources returns the nodes to which change, a result of grantImports, grants shards from a store that isUnproven.
-func (p *Planner) listUnprovenSources(change *controlpb.Change) (names []string) {
-	for _, grant := range change.GetPromotion().GetGrants() {
-		store := base.StoreID(grant.Store)
-		if len(grant.Shards) > len(findGrant(p.State.Stored.Promotion, store).GetShards()) && p.offers[store.GetNode()].isUnproven {
-			names = append(names, p.State.Topology.FindNode(store.GetNode()).Name)
+// refuseUnconfirmedReadmission names the stores that may have later writes. DecideImports grants every shard for which there is
+// none. A silent node may only be starting, and no disk of this site need record that an offered store had a successor.
+func (p *Planner) refuseUnconfirmedReadmission(shardCount int) error {
+	sources := "a later store of a returned node"
+	var absentNames []string
+	for node := range p.Sessions.IterateStorageNodes {
+		if offer := p.findOffer(node); p.State.IsLate(node) && (offer == nil || offer.isIncomplete) {
+			absentNames = append(absentNames, node.Name)
 		}
 	}
-	return names
+	if len(absentNames) > 0 {
+		sources = "the earlier store of " + strings.Join(absentNames, ", ") + " or " + sources
+	}
+	return status.Errorf(codes.FailedPrecondition, "%s would lose every write, even a sync write, that only %s holds; start each node on the "+
+		"last data directory that it had, run `twinkv dr import` on the directories of all replicas, including those of the fenced site, "+
+		"or pass --confirm-data-loss CLUSTER_NAME", controlpb.FormatCount(uint32(shardCount), "shard"), sources)
 }

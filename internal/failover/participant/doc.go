@@ -19,8 +19,8 @@
 // another such node answers, but has not yet read its earlier store or is cut off from the controllers. A node that neither
 // the command nor the controllers reach counts as lost, as does one that is still opening its store. A shard whose best log
 // is in a store that was replaced before the promotion, for example by "node rebuild", or that precedes a quarantined store
-// without a readable identity, stays unavailable until "dr import". A store from before "upgrade finalize" needs
-// --confirm-data-loss "$CLUSTER_NAME", because an earlier release records no such replacement. Prefer "dr import" then.
+// without a readable identity, stays unavailable until "dr import". No surviving disk need record such a replacement, so the
+// command continues a shard only with --confirm-data-loss "$CLUSTER_NAME". Its refusal names the absent stores.
 //
 // At a rejoin, a controller that returns on its old disk brings back each "node add" and "node remove" that the promoted
 // site had missed, if it does so before the shards are placed.

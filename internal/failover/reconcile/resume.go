@@ -127,6 +127,7 @@ func (r *Resumer) makeOffer(cluster *topology.Topology, current *failoverpb.Resp
 		return nil, err
 	}
 	offer.EarlierStore, offer.Incomplete = uint32(r.fenced.ID), r.fenced.status != sourceCurrent || r.fenced.IsRolledBack
+	// Only a controller of cluster version 5 reads MayHaveUnrecordedSuccessor.
 	offer.MayBeReplaced, offer.MayHaveUnrecordedSuccessor = r.fenced.mayBeReplaced(), r.fenced.ClusterVersion < version.V5
 	offer.Logs = lineage.EncodeLogs(listUnplacedLogs(cluster, r.fenced.Logs)...)
 	return offer, nil

@@ -39,7 +39,7 @@ func TestUnavailableShardResumesWhenBothReplicasReturn(t *testing.T) {
 
 // makeReadmission returns the request of a `dr readmit` that only node has answered.
 func makeReadmission(node *sim.Process) *twinkvv1.PlaceShardsRequest {
-	return &twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: []uint32{uint32(node.Spec.ID)}}
+	return &twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: []uint32{uint32(node.Spec.ID)}, ConfirmDataLoss: sim.ClusterName}
 }
 
 func TestUnavailableShardContinuesAfterReadmission(t *testing.T) {

@@ -136,7 +136,9 @@ func TestRolledBackLateStoresDoNotResumeShard(t *testing.T) {
 					c.RunFor(time.Second)
 				}
 				require.Nil(t, c.FindLeader(0))
-				c.RunAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: successorNames, RunningNodes: []uint32{uint32(current[2].Spec.ID)}})
+				c.RunAdmin(&twinkvv1.PlaceShardsRequest{
+					LateNodes: successorNames, RunningNodes: []uint32{uint32(current[2].Spec.ID)}, ConfirmDataLoss: sim.ClusterName,
+				})
 				c.RunResumers(10*time.Second, nil)
 				require.NotNil(t, c.FindLeader(0))
 				require.Empty(t, c.CheckPromotion(c.ReadPlan().Report))

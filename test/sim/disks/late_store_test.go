@@ -407,20 +407,32 @@ func TestReadmissionRefusesReplacedStoreKnownOnlyToControllers(t *testing.T) {
 }
 
 // No disk of the promoted site shows whether the offered store has had a successor.
-func TestReadmissionOfEarlierReleaseStoreNeedsConfirmation(t *testing.T) {
+func TestReadmissionOfStoreWithUnrecordedSuccessorNeedsConfirmation(t *testing.T) {
 	listControllers := func(c *sim.Cluster) []*sim.Process { return simtest.ListSiteControllers(c, simtest.West) }
-	runUnwitnessedReplacementTest(t, version.Range{Min: version.V4, Max: version.V4}, listControllers, func(c *sim.Cluster, voter *sim.Process) {
-		voter.Admissions = nil // An earlier release records none.
+	for name, versions := range map[string]version.Range{"earlier release": {Min: version.V4, Max: version.V4}, "other volume": {}} {
+		t.Run(name, func(t *testing.T) {
+			runUnwitnessedReplacementTest(t, versions, listControllers, func(c *sim.Cluster, voter *sim.Process) {
+				voter.Admissions = nil // An earlier release records none, and a volume lacks those of another one.
+				simtest.Release(voter)
+				c.RunResumers(10*time.Second, nil)
+				require.ErrorContains(t, simtest.RunReadmission(c, voter, ""), "--confirm-data-loss")
+				require.Zero(t, c.GetTopology().Layouts[0])
+				require.NoError(t, simtest.ReadmitNode(c, voter))
+				require.NotZero(t, c.GetTopology().Layouts[0])
+			})
+		})
+	}
+}
+
+// The voter has the last write, and its process does not listen yet.
+func TestReadmissionBesideStartingNodeNeedsConfirmation(t *testing.T) {
+	simtest.RunLateNodeTest(t, func(c *sim.Cluster, voter, learner *sim.Process) {
+		simtest.Release(learner)
+		c.RunResumers(10*time.Second, nil)
+		require.ErrorContains(t, simtest.RunReadmission(c, learner, ""), "the earlier store of "+voter.Spec.Name)
 		simtest.Release(voter)
 		c.RunResumers(10*time.Second, nil)
-		require.ErrorContains(t, simtest.ReadmitNode(c, voter), "--confirm-data-loss")
-		require.Zero(t, c.GetTopology().Layouts[0])
-		_, err := voter.CallAdmin(&twinkvv1.PlaceShardsRequest{
-			LateNodes: []string{voter.Spec.Name}, RunningNodes: []uint32{uint32(voter.Spec.ID)}, ConfirmDataLoss: sim.ClusterName,
-		})
-		require.NoError(t, err)
-		require.NotZero(t, c.GetTopology().Layouts[0])
-	})
+	}, 0)
 }
 
 func TestImportReportsEmptiedStoreAsCorrupt(t *testing.T) {

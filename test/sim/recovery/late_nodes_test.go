@@ -72,7 +72,7 @@ func (s *scenario) readmitLateNodes(voter, learner *sim.Process) {
 		s.counts["shard that resumed by itself"]++
 	} else {
 		s.RunResumers(5*time.Second, nil)
-		s.requireSuccess(s.runWithSignals("dr", "readmit", voter.String()), nil)
+		s.requireSuccess(s.runWithSignals("dr", "readmit", voter.String(), "--confirm-data-loss", sim.ClusterName), nil)
 		s.counts["dr readmit"]++
 	}
 	s.RunResumers(8*time.Second, nil)
@@ -86,7 +86,7 @@ func (s *scenario) importWithoutLastStore(p *promotion, voter, learner *sim.Proc
 	}
 	voter.Start()
 	s.RunResumers(5*time.Second, nil)
-	if result := s.runWithSignals("dr", "readmit", voter.String()); result.exitCode == 0 || !containsAny(result.stderr, "dr import") {
+	if result := s.runWithSignals("dr", "readmit", voter.String(), "--confirm-data-loss", sim.ClusterName); result.exitCode == 0 || !containsAny(result.stderr, "dr import") {
 		s.Failf("I11: %s has only a replaced store, expected a refusal: %s", voter, result)
 	}
 	s.counts["refusal: readmission of a replaced store"]++

@@ -56,12 +56,18 @@ func RunPreparedLateNodeTest(t *testing.T, prepareNodes func(*sim.Cluster), scri
 	})
 }
 
+// ReadmitNode runs `dr readmit --confirm-data-loss`.
 func ReadmitNode(c *sim.Cluster, node *sim.Process) error {
+	return RunReadmission(c, node, sim.ClusterName)
+}
+
+// RunReadmission runs `dr readmit` with lossConfirmation, which may be empty.
+func RunReadmission(c *sim.Cluster, node *sim.Process, lossConfirmation string) error {
 	runningNodes, err := shardrecovery.CheckLateNodes(c.NewCoordinator(nil))
 	if err != nil {
 		return err
 	}
-	_, err = node.CallAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: runningNodes})
+	_, err = node.CallAdmin(&twinkvv1.PlaceShardsRequest{LateNodes: []string{node.Spec.Name}, RunningNodes: runningNodes, ConfirmDataLoss: lossConfirmation})
 	return err
 }
 
