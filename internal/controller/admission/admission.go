@@ -61,6 +61,8 @@ func (g *Gate) evaluateDisk(node *topology.Node, s *session.Session) (outcome, s
 		return outcomeRebuild, fmt.Sprintf("the disk with epoch=%d was replaced; the node's current epoch is %d", storeSerial, node.StoreSerial)
 	case !g.ColdStart.IsPromotionRuledOut():
 		return outcomeWaitForColdStart, ColdStartRefusal
+	case g.ColdStart.waitsForArbiter(node, s):
+		return outcomeWaitForColdStart, silentArbiterRefusal
 	case g.isReplacement(node, s) && g.IsEarlierDiskNeeded(node):
 		return outcomeWaitForEarlierDisk, replacementRefusal
 	default:

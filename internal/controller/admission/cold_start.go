@@ -19,10 +19,13 @@ import (
 
 // A site has stopped if all of its storage nodes were down together, or most of its controllers and half of its nodes. An operator
 // can then have promoted the other site behind a cut link. So the site admits no storage node until that is ruled out. A fence
-// at the arbiter has the same effect.
+// at the arbiter has the same effect, and so has a silent arbiter for a node that restarts: a fence may have reached it.
 
 const ColdStartRefusal = "this site has stopped or its arbiter is fenced, so it waits for a majority of the " +
 	"secondary site's storage nodes to report that no promotion took place; if that site is lost, run `twinkv dr confirm-no-promotion`"
+
+const silentArbiterRefusal = "neither the arbiter nor a majority of the secondary site's storage nodes answers, so a restarted node " +
+	"waits for either to report that no promotion took place; if both are lost, run `twinkv dr confirm-no-promotion`"
 
 // ColdStartGuard decides whether a promotion of the other site is ruled out.
 type ColdStartGuard struct {
@@ -41,6 +44,29 @@ type ColdStartGuard struct {
 // IsPromotionRuledOut reports whether storage nodes may be admitted.
 func (c *ColdStartGuard) IsPromotionRuledOut() bool { return c.isPromotionRuledOutAt(0) }
 
+// DescribeRefusal returns why some or all storage nodes are not admitted, or "".
+func (c *ColdStartGuard) DescribeRefusal() string {
+	if !c.IsPromotionRuledOut() {
+		return ColdStartRefusal
+	}
+	for node, s := range c.sessions.IterateStorageNodes {
+		if c.sessions.IsFresh(s) && !c.sessions.HasAdmission(node, s) && c.waitsForArbiter(node, s) {
+			return silentArbiterRefusal
+		}
+	}
+	return ""
+}
+
+// waitsForArbiter is needsLaterReport without the cases that end with the next report or reply.
+func (c *ColdStartGuard) waitsForArbiter(node *topology.Node, s *session.Session) bool {
+	return c.lacksArbiterReply(s.StartedAt) && !c.isOtherSiteUnfenced(0) && c.needsLaterReport(node, s)
+}
+
+// lacksArbiterReply reports whether the arbiter is silent since startedAt, and no operator's confirmation has followed that time.
+func (c *ColdStartGuard) lacksArbiterReply(startedAt env.Instant) bool {
+	return c.arbiter.IsSilentSince(c.sessions.GetNow(), startedAt) && c.confirmedAt < startedAt
+}
+
 // needsLaterReport reports whether a restarted node of this site waits for evidence from after its start. The last report of
 // a killed process stays fresh for timing.ReportTimeout, and a promotion can take less.
 func (c *ColdStartGuard) needsLaterReport(node *topology.Node, s *session.Session) bool {
@@ -49,8 +75,8 @@ func (c *ColdStartGuard) needsLaterReport(node *topology.Node, s *session.Sessio
 
 // isPromotionRuledOutAt ignores the reports from before since.
 func (c *ColdStartGuard) isPromotionRuledOutAt(since env.Instant) bool {
-	return c.group.IsGenerationConfirmed() &&
-		(c.isOtherSiteUnfenced(since) || !c.arbiter.MayBeFenced(c.sessions.GetNow(), since) && (c.hasOperatorConfirmation || !c.haveAllNodesStopped(since)))
+	return c.group.IsGenerationConfirmed() && (c.isOtherSiteUnfenced(since) || !c.arbiter.MayBeFenced(c.sessions.GetNow(), since) &&
+		(c.hasOperatorConfirmation || !c.haveAllNodesStopped(since) && !c.lacksArbiterReply(since)))
 }
 
 // haveAllNodesStopped reports whether this site has had admitted storage processes, and none of them still runs.

@@ -23,6 +23,7 @@ type Group interface {
 // Arbiter is implemented and documented by arbiterclient.Client.
 type Arbiter interface {
 	MayBeFenced(now, since env.Instant) bool
+	IsSilentSince(now, since env.Instant) bool
 }
 
 // Host is the part of the leader that admission depends on.

@@ -147,7 +147,13 @@ func (c *Client) UpdateAlarm(now env.Instant, alarms *alarm.Set) {
 	}
 }
 
-// MayBeFenced is false for an arbiter that is down, so that its failure delays no restart by more than one call.
+// IsSilentSince reports whether the arbiter is down, and has answered no request that was sent from since on.
+func (c *Client) IsSilentSince(now, since env.Instant) bool {
+	return c.DescribeHealth(now) == controlpb.HealthDown && c.session.answeredSentAt < since
+}
+
+// MayBeFenced reports whether the arbiter is fenced, or its reply to a request from since on is pending. It is false if
+// IsSilentSince, which an operator can overrule.
 func (c *Client) MayBeFenced(now, since env.Instant) bool {
 	health := c.DescribeHealth(now)
 	return health == controlpb.HealthFenced || health != "" && health != controlpb.HealthDown && c.session.answeredSentAt < since

@@ -22,7 +22,7 @@ type Input struct {
 	// Processes is parallel to State.Topology.Nodes.
 	Processes []*Process
 
-	// AdmissionRefusal is why no storage node is admitted at present, or "".
+	// AdmissionRefusal is why some or all storage nodes are not admitted at present, or "".
 	AdmissionRefusal string
 	// WaitingFor describes what the next mode switch or recovery step waits for, and Operation the running moves.
 	WaitingFor, Operation string

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/controller/admission"
 	"github.com/puvela/twinkv/internal/controller/clusterstatus"
 	"github.com/puvela/twinkv/internal/controller/consensus"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -33,7 +32,7 @@ func (l *Leader) buildStatus() *twinkvv1.Status {
 // IsStale reports whether a promotion may have superseded the leader's state: its generation is fenced, or its stopped site
 // waits for admission. The response to every query must say so.
 func (l *Leader) IsStale() bool {
-	return l.state.IsFenced() || !l.gate.ColdStart.IsPromotionRuledOut() && l.buildStatus().ServingShardCount == 0
+	return l.state.IsFenced() || l.gate.ColdStart.DescribeRefusal() != "" && l.buildStatus().ServingShardCount == 0
 }
 
 // buildStatusResponse omits the mode's evidence while a stopped site waits for admission. sendAdminResponse handles a fence.
@@ -45,7 +44,7 @@ func (l *Leader) buildStatusResponse() *twinkvv1.Status {
 			advice = "Ask a node of " + status.SecondarySite + ", and check the link. See \"Cold start\" in docs/operating/operations.md."
 		}
 		controlpb.RedactStatus(status)
-		status.DegradedReasons, status.ArbiterHealth = []string{admission.ColdStartRefusal}, l.arbiter.DescribeHealth(l.now)
+		status.DegradedReasons, status.ArbiterHealth = []string{l.gate.ColdStart.DescribeRefusal()}, l.arbiter.DescribeHealth(l.now)
 		status.Headline = "The mode is unknown: " + status.SecondarySite + " may have been promoted"
 		status.Advice = advice
 	}
@@ -66,9 +65,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		input.WaitingFor = l.modeMachine.GetWaitingFor()
 	}
 	input.IsSyncProvable = l.modeMachine.IsSyncProvable(l.makeModeInput(), input.ArbiterHealth == controlpb.HealthUp)
-	if !l.gate.ColdStart.IsPromotionRuledOut() {
-		input.AdmissionRefusal = admission.ColdStartRefusal
-	}
+	input.AdmissionRefusal = l.gate.ColdStart.DescribeRefusal()
 	if len(l.propagation.pending) == 0 {
 		input.PropagationTime = l.propagation.lastAt.Sub(l.propagation.activatedAt)
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -22,6 +23,10 @@ func RestartLeaderOfBlockedShard(c *sim.Cluster, t *testing.T) {
 	leader := c.FindLeader(0)
 	leader.Kill()
 	leader.Start()
+	if c.GetSummary().ArbiterHealth == controlpb.HealthDown { // Nothing else rules out a promotion.
+		c.RunFor(time.Second)
+		c.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
+	}
 	c.RunFor(10 * time.Second)
 	require.Equal(t, base.InitialStateID, c.GetStateID())
 	require.False(t, c.FindLeader(0).GetGroup(0).HasCommittedInTerm())
