@@ -8,6 +8,6 @@
 
 **Fix.** From the first generation of version 6 on, the nodes send the entry's own epoch instead. See [the design](../design/feed-history.md).
 
-**Test.** `TestPromotionReusesNoChangeID`. Every simulated consumer now also checks its IDs across rollbacks.
+**Test.** `TestPromotionReusesNoChangeID`. Every simulated consumer now also checks its IDs across rollbacks. `TestFeedKeepsItsIDsAndCursorsThroughUpgradeAndPromotion` compares the IDs with those of version 5.
 
 **Cost.** One number in the settings.

@@ -37,6 +37,12 @@ Only the secondary site stores that it is complete, but during a switchover eith
 Instead the feed has its own floor, which stands still from the start of a switchover until the new primary site can no longer be promoted. Afterwards it is also limited by what the secondary site reports,
 because the stored floor can describe the other one. The check of the primary copy remains for a controller of version 5.
 
+## Missing nodes
+
+The floor advances with one secondary replica while the other is down, so a promotion without that one took back delivered changes.
+The feed could wait for both replicas. It would then pause from each failure of a secondary node until the end of its repair, and during each move, and a promotion that lacks both would still take changes back.
+Instead such a promotion is refused until the node returns or the operator confirms the loss, as for a shard without any replica. The waiting feed was not built.
+
 ## Not done
 
 - The old primary site has stored no progress when a switchover begins. If it restarts and is promoted before it has, an intact cursor can still get `changes_lost`. This is by reading.

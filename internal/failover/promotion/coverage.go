@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
@@ -19,6 +20,9 @@ var ErrShardsUncovered = errors.New("the site to be promoted lacks shards")
 
 // ErrReplicasOutdated is the ErrShardsUncovered of shards that would continue from a replica that has been replaced.
 var ErrReplicasOutdated = fmt.Errorf("%w or their current replicas", ErrShardsUncovered)
+
+// ErrFeedChangesMissing is the ErrShardsUncovered of shards whose surviving replicas are behind the default change feed.
+var ErrFeedChangesMissing = fmt.Errorf("%w or changes that the feed has delivered", ErrShardsUncovered)
 
 // SiteCoverage counts the shards of which the answering nodes of a site hold a replica, however far behind.
 type SiteCoverage struct {
@@ -97,6 +101,19 @@ func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmati
 		return err
 	}
 	return errors.Join(checkReplicaCounts(coverage), checkEarlierDisks(coverage))
+}
+
+// checkFeedCoverage refuses to take back what the default feed may have delivered while one secondary replica was behind.
+func checkFeedCoverage(view *failover.ClusterView, assessment *proof.Assessment, missingNodes []string, options PromoteOptions) error {
+	shardCount := assessment.CountShardsBelowFloor()
+	if view.Settings.FeedRetention == 0 || len(missingNodes) == 0 || shardCount == 0 || options.DryRun {
+		return nil
+	}
+	if isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss); err != nil || isConfirmed {
+		return err
+	}
+	return fmt.Errorf("%w: without %s, %d shards are behind the floor, so the feed's consumers would fail with changes_lost; nothing is promoted",
+		ErrFeedChangesMissing, strings.Join(missingNodes, ", "), shardCount)
 }
 
 func checkReplicaCounts(coverage SiteCoverage) error {

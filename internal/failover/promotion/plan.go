@@ -60,6 +60,9 @@ func buildPlan(
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.ListMissing(site, survivors)
+	if err := checkFeedCoverage(view, assessment, report.MissingNodes, options); err != nil {
+		return nil, err
+	}
 	planner := consistencyPlanner{coordinator: c, view: view, survivors: survivors, assessment: assessment, report: report, options: options}
 	if err := planner.planConsistency(choices); err != nil {
 		return nil, err

@@ -159,6 +159,13 @@ func (a *Assessment) FindRetainedSnapshots() *failoverpb.RetainedSnapshots {
 	return retained
 }
 
+// CountShardsBelowFloor returns the number of shards whose chosen log may lack entries of the floor.
+func (a *Assessment) CountShardsBelowFloor() int {
+	return len(a.survey.listShards(func(epochs *failoverpb.ReplicaEpochs) bool {
+		return base.Epoch(epochs.GetComplete()) < a.survey.floorEpoch
+	}))
+}
+
 // FindRetainedFloor returns an epoch up to which the promotion with choices keeps every snapshot, or zero. It is at most the floor,
 // because a promotion can change the outcome of a multi-tag transaction in a later snapshot.
 func (a *Assessment) FindRetainedFloor(choices []lineage.Choice) base.Epoch {

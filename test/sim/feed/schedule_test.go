@@ -188,6 +188,34 @@ func TestPromotionWithoutDeliveredWriteEndsCursor(t *testing.T) {
 	})
 }
 
+func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
+	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
+		consumer, layout := f.StartConsumer(Options{}), f.GetLayout(0)
+		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		learner.HoldDown()
+		f.RunFor(5 * time.Second)
+		f.CommitTransaction(f.MakePut("delivered", 100))
+		consumer.CheckCompleteness()
+		fence := f.DestroySite(simtest.East)
+		voter.HoldDown()
+		simtest.Release(learner)
+		f.RunFor(3 * time.Second)
+		_, err := promotion.FencePrimary(f.NewCoordinator(nil), fence)
+		require.NoError(t, err)
+		_, err = promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrFeedChangesMissing)
+		require.ErrorContains(t, err, voter.Spec.Name)
+
+		simtest.Release(voter)
+		f.RunFor(3 * time.Second)
+		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		f.Rejoin(simtest.East)
+		f.WaitUntilSettled()
+		consumer.CheckCompleteness()
+		require.Len(t, consumer.ListChanges(), 1)
+	})
+}
+
 func TestReappliedJobIsOneChange(t *testing.T) {
 	runSchedule(t, singleShard, func(f *fixture) {
 		consumer := f.StartConsumer(Options{IncludesSingleSite: true})
