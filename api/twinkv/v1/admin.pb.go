@@ -927,7 +927,7 @@ type MissingWrites struct {
 	Open bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
 	// The state in words.
 	Summary string `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	// The dropped writes in the most complete export. Absent if none is recorded.
+	// The writes in the most complete export of the old disks, and in that of the removed writes. Absent without either.
 	ExportedWriteCount *uint64 `protobuf:"varint,8,opt,name=exported_write_count,json=exportedWriteCount,proto3,oneof" json:"exported_write_count,omitempty"`
 	// The transactions that `dr reconcile apply` has listed, without the resolved ones. Absent until a run has finished.
 	ConflictCount *uint64 `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
@@ -942,7 +942,8 @@ type MissingWrites struct {
 	OpenConflictCount uint32 `protobuf:"varint,14,opt,name=open_conflict_count,json=openConflictCount,proto3" json:"open_conflict_count,omitempty"`
 	// Absent until the dropped writes are exported.
 	Writes *WriteCounts `protobuf:"bytes,15,opt,name=writes,proto3" json:"writes,omitempty"`
-	// The range of the old leaders' clocks in the exported writes. Absent if none has a time.
+	// A period of the old site's clocks that includes the writes of the field writes. A bound is absent if it is unknown, and both
+	// are without such a write. last_dropped_at is the last millisecond of a whole second.
 	FirstDroppedAt *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
 	LastDroppedAt  *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
 	// Removal.checksum, or zero.
@@ -1125,7 +1126,9 @@ type WriteCounts struct {
 	// Given up by `dr conflicts resolve --discard` or `dr accept-loss`.
 	Discarded uint64 `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
 	// Not applied yet, or in an open conflict. An unfinished apply counts as none.
-	Open          uint64 `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	Open uint64 `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	// Set until the exports are complete and applied. Only an apply finds the exported writes that the promotion has retained.
+	Provisional   bool `protobuf:"varint,5,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1186,6 +1189,13 @@ func (x *WriteCounts) GetOpen() uint64 {
 		return x.Open
 	}
 	return 0
+}
+
+func (x *WriteCounts) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 // LossAcceptance is an operator's statement that missing writes will not be put back.
@@ -3416,11 +3426,12 @@ type RecordExportRequest struct {
 	// Set if every replica of every shard was read, and no write is unproven.
 	Complete bool `protobuf:"varint,6,opt,name=complete,proto3" json:"complete,omitempty"`
 	// Identifies the copy of each store that was exported completely.
-	StoreFingerprints []uint64               `protobuf:"fixed64,7,rep,packed,name=store_fingerprints,json=storeFingerprints,proto3" json:"store_fingerprints,omitempty"`
-	FirstDroppedAt    *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
-	LastDroppedAt     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	StoreFingerprints []uint64 `protobuf:"fixed64,7,rep,packed,name=store_fingerprints,json=storeFingerprints,proto3" json:"store_fingerprints,omitempty"`
+	// The first and the last second of the writes. A bound is absent if it is unknown.
+	FirstDroppedAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
+	LastDroppedAt  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordExportRequest) Reset() {
@@ -3603,8 +3614,10 @@ type AppliedExport struct {
 	// The transactions with a conflict that the work list lacks, and their writes.
 	UnlistedCount      uint64 `protobuf:"varint,2,opt,name=unlisted_count,json=unlistedCount,proto3" json:"unlisted_count,omitempty"`
 	UnlistedWriteCount uint64 `protobuf:"varint,3,opt,name=unlisted_write_count,json=unlistedWriteCount,proto3" json:"unlisted_write_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The writes that the promotion has not retained, each once. Absent below cluster version 6.
+	DroppedWriteCount *uint64 `protobuf:"varint,4,opt,name=dropped_write_count,json=droppedWriteCount,proto3,oneof" json:"dropped_write_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AppliedExport) Reset() {
@@ -3654,6 +3667,13 @@ func (x *AppliedExport) GetUnlistedCount() uint64 {
 func (x *AppliedExport) GetUnlistedWriteCount() uint64 {
 	if x != nil {
 		return x.UnlistedWriteCount
+	}
+	return 0
+}
+
+func (x *AppliedExport) GetDroppedWriteCount() uint64 {
+	if x != nil && x.DroppedWriteCount != nil {
+		return *x.DroppedWriteCount
 	}
 	return 0
 }
@@ -4862,12 +4882,13 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x10removal_checksum\x18\x12 \x01(\x06R\x0fremovalChecksum\x121\n" +
 	"\x15may_precede_version_5\x18\x13 \x01(\bR\x12mayPrecedeVersion5B\x17\n" +
 	"\x15_exported_write_countB\x11\n" +
-	"\x0f_conflict_count\"u\n" +
+	"\x0f_conflict_count\"\x97\x01\n" +
 	"\vWriteCounts\x12\x18\n" +
 	"\adropped\x18\x01 \x01(\x04R\adropped\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\x04R\brestored\x12\x1c\n" +
 	"\tdiscarded\x18\x03 \x01(\x04R\tdiscarded\x12\x12\n" +
-	"\x04open\x18\x04 \x01(\x04R\x04open\"n\n" +
+	"\x04open\x18\x04 \x01(\x04R\x04open\x12 \n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"n\n" +
 	"\x0eLossAcceptance\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x16\n" +
@@ -5086,12 +5107,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\adropped\x18\x03 \x01(\v2\x18.twinkv.v1.AppliedExportR\adropped\x122\n" +
 	"\aremoved\x18\x04 \x01(\v2\x18.twinkv.v1.AppliedExportR\aremoved\x128\n" +
 	"\n" +
-	"work_lists\x18\x05 \x03(\v2\x19.twinkv.v1.WorkListCountsR\tworkLists\"\x89\x01\n" +
+	"work_lists\x18\x05 \x03(\v2\x19.twinkv.v1.WorkListCountsR\tworkLists\"\xd6\x01\n" +
 	"\rAppliedExport\x12\x1f\n" +
 	"\vwrite_count\x18\x01 \x01(\x04R\n" +
 	"writeCount\x12%\n" +
 	"\x0eunlisted_count\x18\x02 \x01(\x04R\runlistedCount\x120\n" +
-	"\x14unlisted_write_count\x18\x03 \x01(\x04R\x12unlistedWriteCount\"\xfb\x01\n" +
+	"\x14unlisted_write_count\x18\x03 \x01(\x04R\x12unlistedWriteCount\x123\n" +
+	"\x13dropped_write_count\x18\x04 \x01(\x04H\x00R\x11droppedWriteCount\x88\x01\x01B\x16\n" +
+	"\x14_dropped_write_count\"\xfb\x01\n" +
 	"\x0eWorkListCounts\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -5418,6 +5441,7 @@ func file_api_twinkv_v1_admin_proto_init() {
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -720,9 +720,11 @@ type Removal struct {
 	// 32 MiB in total. If there is one, the export follows the start of the shards. A dry run counts everything, and lists none.
 	LargeShards []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
 	// Identifies the last removed version of each shard. Zero in a report of cluster version 4.
-	Checksum      uint64 `protobuf:"fixed64,21,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checksum uint64 `protobuf:"fixed64,21,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The second of the last command in those shards. Absent if a node below cluster version 6 has reported one of them.
+	LastCommandTime *timestamppb.Timestamp `protobuf:"bytes,22,opt,name=last_command_time,json=lastCommandTime,proto3" json:"last_command_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Removal) Reset() {
@@ -809,6 +811,13 @@ func (x *Removal) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *Removal) GetLastCommandTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastCommandTime
+	}
+	return nil
 }
 
 // Amendment is a correction of a PromotionReport.
@@ -950,7 +959,8 @@ type AffectedShard struct {
 	MissingMembers []string `protobuf:"bytes,5,rep,name=missing_members,json=missingMembers,proto3" json:"missing_members,omitempty"`
 	// Set if no replica answered. The shard then serves no request, and none of its writes is dropped or retained yet.
 	Unavailable bool `protobuf:"varint,6,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	// An acknowledged write was retained exactly if its version is in one of these ascending ranges.
+	// The entry of an acknowledgment was retained exactly if its version is in one of these ascending ranges. An entry above
+	// last_committed_version can be another attempt of a dropped request, or the abort of a retained multi-tag transaction.
 	RetainedVersions []*VersionRange `protobuf:"bytes,7,rep,name=retained_versions,json=retainedVersions,proto3" json:"retained_versions,omitempty"`
 	// The versions of the surviving writes that --consistent removed, except for removed_version_gaps.
 	RemovedVersions *VersionRange `protobuf:"bytes,8,opt,name=removed_versions,json=removedVersions,proto3" json:"removed_versions,omitempty"`
@@ -1333,7 +1343,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\f_writes_held\"8\n" +
 	"\fStateIdRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbe\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x86\x03\n" +
 	"\aRemoval\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12?\n" +
 	"\rsnapshot_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\fsnapshotTime\x12\x1f\n" +
@@ -1345,7 +1355,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\vexport_path\x18\a \x01(\tR\n" +
 	"exportPath\x12!\n" +
 	"\flarge_shards\x18\x14 \x03(\rR\vlargeShards\x12\x1a\n" +
-	"\bchecksum\x18\x15 \x01(\x06R\bchecksumJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
+	"\bchecksum\x18\x15 \x01(\x06R\bchecksum\x12F\n" +
+	"\x11last_command_time\x18\x16 \x01(\v2\x1a.google.protobuf.TimestampR\x0flastCommandTimeJ\x04\b\x06\x10\aR\x15protected_shard_count\"\x8c\x01\n" +
 	"\tAmendment\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\bevidence\x18\x02 \x01(\tR\bevidence\x12\x16\n" +
@@ -1429,18 +1440,19 @@ var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	11, // 10: twinkv.v1.PromotionReport.missing_writes:type_name -> twinkv.v1.MissingWrites
 	10, // 11: twinkv.v1.PromotionReport.first_write_at:type_name -> google.protobuf.Timestamp
 	10, // 12: twinkv.v1.Removal.snapshot_time:type_name -> google.protobuf.Timestamp
-	10, // 13: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
-	6,  // 14: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 15: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
-	6,  // 16: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
-	7,  // 17: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	9,  // 18: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
-	12, // 19: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 13: twinkv.v1.Removal.last_command_time:type_name -> google.protobuf.Timestamp
+	10, // 14: twinkv.v1.Amendment.time:type_name -> google.protobuf.Timestamp
+	6,  // 15: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 16: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
+	6,  // 17: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
+	7,  // 18: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	9,  // 19: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
+	12, // 20: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }

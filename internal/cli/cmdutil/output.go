@@ -158,7 +158,7 @@ func AddMissingWritesRows(t *Table, label string, list []*twinkvv1.MissingWrites
 	for _, missing := range list {
 		text := fmt.Sprintf("%s is %s: %s", missing.Id, missing.State, missing.Summary)
 		if count := missing.GetExportedWriteCount(); count > 0 {
-			text += fmt.Sprintf(" (%d exported from the old disks)", count)
+			text += fmt.Sprintf(" (%d exported)", count)
 		}
 		t.AddRow(label, text)
 		if count := missing.OpenConflictCount; count > 0 {

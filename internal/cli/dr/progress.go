@@ -3,8 +3,10 @@ package dr
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
@@ -77,18 +79,26 @@ func addTimelineRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 	if writes := missing.GetWrites(); writes != nil {
 		t.AddRow("Dropped writes:", fmt.Sprintf("%d: %d restored, %d discarded, %d open", writes.Dropped, writes.Restored, writes.Discarded, writes.Open))
 	}
-	if missing.GetFirstDroppedAt() != nil {
+	if missing.GetWrites().GetProvisional() {
+		t.AddRow("", "provisional: the exports are incomplete or unapplied")
+	}
+	if missing.GetWrites().GetDropped() > 0 {
 		t.AddRow("Dropped writes were made:", fmt.Sprintf("from %s to %s", cmdutil.FormatTimestamp(missing.FirstDroppedAt), cmdutil.FormatTimestamp(missing.LastDroppedAt)))
 	}
 	switch stoppedAt := report.Fence.GetPrimaryStoppedAt(); {
 	case stoppedAt != nil:
 		t.AddRow("Primary site failed:", "by "+cmdutil.FormatTimestamp(stoppedAt)+", according to the operator")
 	case missing.GetLastDroppedAt() != nil:
-		t.AddRow("Primary site failed:", "after its last write at "+cmdutil.FormatTimestamp(missing.LastDroppedAt))
+		t.AddRow("Primary site failed:", "after its last write, in the second "+formatSecond(missing.LastDroppedAt))
 	default:
 		t.AddRow("Primary site failed:", "before the fence; the operator gave no time")
 	}
 	if report.FirstWriteAt != nil {
-		t.AddRow("First write:", cmdutil.FormatTimestamp(report.FirstWriteAt))
+		t.AddRow("First write:", "in the second "+formatSecond(report.FirstWriteAt))
 	}
+}
+
+// formatSecond formats a time of a log entry, which has no fraction.
+func formatSecond(timestamp *timestamppb.Timestamp) string {
+	return timestamp.AsTime().Format(time.RFC3339)
 }

@@ -188,6 +188,9 @@ func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 	t.AddRow("Missing nodes:", cmdutil.FormatList(report.MissingNodes))
 	t.AddRow("Restarted nodes with unverified disks:", cmdutil.FormatList(report.RestartedNodes))
 	t.AddRow("Rolled-back nodes:", cmdutil.FormatList(report.RolledBackNodes))
+	if len(report.Shards) > 0 {
+		t.AddRow("Single writes:", "the versions below do not decide every retried or multi-tag write; see docs/operating/promotion.md#report")
+	}
 	addShardRows(t, report.Shards)
 }
 

@@ -1,7 +1,6 @@
 package losses
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -51,30 +50,6 @@ func countOpenConflicts(entry *lossespb.Entry) uint64 {
 
 func countUnlistedConflicts(entry *lossespb.Entry) uint64 {
 	return findBestExport(entry).GetResult().GetUnlistedCount() + entry.Removed.GetResult().GetUnlistedCount()
-}
-
-// countWrites returns nil until the dropped writes of entry are exported.
-func countWrites(entry *lossespb.Entry) *twinkvv1.WriteCounts {
-	export, removed := findBestExport(entry), entry.Removed
-	if entry.Cause != lossespb.Cause_CAUSE_PROMOTION || entry.Revision == 0 || entry.MayHaveDroppedWrites && export == nil {
-		return nil
-	}
-	counts := &twinkvv1.WriteCounts{}
-	addExport := func(writeCount uint64, result *twinkvv1.AppliedExport) {
-		if counts.Dropped += writeCount; result != nil {
-			counts.Restored += writeCount - min(writeCount, result.UnlistedWriteCount)
-		}
-	}
-	addExport(export.GetDescription().GetWriteCount(), export.GetResult())
-	addExport(cmp.Or(removed.GetResult().GetWriteCount(), removed.GetWriteCount()), removed.GetResult()) // The report omits parts of large shards.
-	// The work list can also have conflicts of an export that this one has replaced.
-	counts.Restored -= min(counts.Restored, entry.WorkList.GetOpenWriteCount()+entry.WorkList.GetDiscardedWriteCount())
-	missingCount := counts.Dropped - counts.Restored
-	if counts.Discarded = min(missingCount, entry.WorkList.GetDiscardedWriteCount()); entry.Acceptance != nil {
-		counts.Discarded = missingCount
-	}
-	counts.Open = missingCount - counts.Discarded
-	return counts
 }
 
 // CountOpenConflicts returns twinkvv1.Status.OpenConflictCount.

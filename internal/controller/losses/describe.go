@@ -55,12 +55,9 @@ func describeEntry(entry *lossespb.Entry) *twinkvv1.MissingWrites {
 	described := &twinkvv1.MissingWrites{
 		Id: formatID(entry), Cause: getCauseName(entry.Cause), Generation: entry.Generation, Time: entry.Time,
 		State: string(state), Open: state.IsOpen(), HasUnappliedExport: isExportUnapplied(export), Acceptance: entry.Acceptance,
-		Writes: countWrites(entry), RemovalChecksum: entry.Removed.GetChecksum(), MayPrecedeVersion_5: entry.PredatesLedger || entry.Revision == 0,
+		RemovalChecksum: entry.Removed.GetChecksum(), MayPrecedeVersion_5: entry.PredatesLedger || entry.Revision == 0,
 	}
-	if export != nil {
-		description := export.Description
-		described.ExportedWriteCount, described.FirstDroppedAt, described.LastDroppedAt = new(description.WriteCount), description.FirstDroppedAt, description.LastDroppedAt
-	}
+	describeWrites(entry, described)
 	openCount := countOpenConflicts(entry)
 	if export.GetResult() != nil || entry.Removed.GetResult() != nil || entry.ListedCount > 0 {
 		described.ConflictCount = new(openCount + countUnlistedConflicts(entry))

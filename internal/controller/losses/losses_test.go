@@ -79,7 +79,7 @@ func TestWriteCounts(t *testing.T) {
 		conflictCount uint32
 	}{
 		{nil, 0},
-		{&twinkvv1.WriteCounts{Dropped: 10, Open: 10}, 0},
+		{&twinkvv1.WriteCounts{Dropped: 10, Open: 10, Provisional: true}, 0},
 		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Open: 4}, 2},
 		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Discarded: 2, Open: 2}, 1},
 		{&twinkvv1.WriteCounts{Dropped: 10, Restored: 6, Discarded: 4}, 0},

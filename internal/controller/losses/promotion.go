@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses/lossespb"
@@ -24,6 +25,8 @@ type Verdict struct {
 	RemovalPath string
 	// RemovalChecksum and RemovedWriteCount are the checksum and the key count of its twinkvv1.Removal.
 	RemovalChecksum, RemovedWriteCount uint64
+	// FirstRemovedAt and LastRemovedAt are its snapshot time and the time of its last command. Each may be nil.
+	FirstRemovedAt, LastRemovedAt *timestamppb.Timestamp
 }
 
 // getPromotion returns the entry of the promotion that started generation. If l has none, its verdict is unknown.
@@ -63,6 +66,7 @@ func (l Ledger) SetVerdict(generation uint32, verdict Verdict) Ledger {
 	if addsRemoval {
 		entry.Removed = &lossespb.RemovedWrites{
 			ExportPath: verdict.RemovalPath, Checksum: verdict.RemovalChecksum, WriteCount: verdict.RemovedWriteCount, Result: entry.Removed.GetResult(),
+			FirstRemovedAt: verdict.FirstRemovedAt, LastRemovedAt: verdict.LastRemovedAt,
 		}
 	}
 	return l.putEntry(entry)
@@ -145,9 +149,9 @@ func (l Ledger) AddApply(run *twinkvv1.RecordApplyRequest, active *lossespb.Acti
 	return l.putEntry(entry).SetWorkLists(run.WorkLists, active)
 }
 
-// updateResult keeps one without an unlisted conflict. Only a later recovery withdraws it.
+// updateResult adds no unlisted conflict to a result without one. Only a later recovery withdraws that.
 func updateResult(previous, latest *twinkvv1.AppliedExport) *twinkvv1.AppliedExport {
-	if previous != nil && previous.UnlistedCount == 0 {
+	if previous != nil && previous.UnlistedCount == 0 && latest.UnlistedCount > 0 {
 		return previous
 	}
 	return latest

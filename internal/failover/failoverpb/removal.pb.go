@@ -202,9 +202,11 @@ type ChangePage struct {
 	// `dr reconcile apply` has decided a transaction from the cursor's epoch on. Otherwise no page has first_reapplied_version.
 	HasReapplication bool `protobuf:"varint,12,opt,name=has_reapplication,json=hasReapplication,proto3" json:"has_reapplication,omitempty"`
 	// kv.RemovalPage.Size.
-	Size          uint64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Size uint64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
+	// kv.RemovalStart.LastCommandTime. A binary that supports no cluster version above 5 omits it.
+	LastCommandTime uint32 `protobuf:"varint,14,opt,name=last_command_time,json=lastCommandTime,proto3" json:"last_command_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangePage) Reset() {
@@ -317,6 +319,13 @@ func (x *ChangePage) GetHasReapplication() bool {
 func (x *ChangePage) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *ChangePage) GetLastCommandTime() uint32 {
+	if x != nil {
+		return x.LastCommandTime
 	}
 	return 0
 }
@@ -674,7 +683,7 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x05 \x01(\rR\tpageIndex\x12!\n" +
-	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xa3\x03\n" +
+	"\flast_version\x18\x06 \x01(\x04R\vlastVersionJ\x04\b\x04\x10\x05\"\xcf\x03\n" +
 	"\n" +
 	"ChangePage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -693,7 +702,8 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	" \x01(\bR\adamaged\x126\n" +
 	"\x17first_reapplied_version\x18\v \x01(\x04R\x15firstReappliedVersion\x12+\n" +
 	"\x11has_reapplication\x18\f \x01(\bR\x10hasReapplication\x12\x12\n" +
-	"\x04size\x18\r \x01(\x04R\x04sizeB\f\n" +
+	"\x04size\x18\r \x01(\x04R\x04size\x12*\n" +
+	"\x11last_command_time\x18\x0e \x01(\rR\x0flastCommandTimeB\f\n" +
 	"\n" +
 	"_key_countJ\x04\b\x02\x10\x03\"k\n" +
 	"\x04Undo\x12\x14\n" +

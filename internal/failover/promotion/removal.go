@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -59,6 +61,8 @@ type shardRemoval struct {
 	versions *twinkvv1.VersionRange
 	// firstReapplied is the first positive failoverpb.ChangePage.FirstReappliedVersion, or zero.
 	firstReapplied uint64
+	// lastCommandTime is that field of the first page.
+	lastCommandTime uint32
 }
 
 // makeShardRemovals takes a choice for every shard, unless found is empty.
@@ -108,8 +112,19 @@ func surveyRemovals(
 	}
 	// A locked shard refuses a command without a trace in its history.
 	removals = slices.DeleteFunc(removals, func(removal *shardRemoval) bool { return removal.versions.GetFirst() == 0 })
-	summary.ShardCount = uint32(len(removals))
+	summary.ShardCount, summary.LastCommandTime = uint32(len(removals)), findLastCommandTime(removals)
 	return removals, err
+}
+
+// findLastCommandTime returns nil unless each of removals has a time.
+func findLastCommandTime(removals []*shardRemoval) (last *timestamppb.Timestamp) {
+	for _, removal := range removals {
+		if removal.lastCommandTime == 0 {
+			return nil
+		}
+		last = &timestamppb.Timestamp{Seconds: max(last.GetSeconds(), int64(removal.lastCommandTime))}
+	}
+	return last
 }
 
 func (r *removalReader) exportRemovals(removals []*shardRemoval) error {
@@ -191,6 +206,7 @@ func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.Cha
 	switch {
 	case !errors.Is(err, errUnreadable):
 		removal.versions = &twinkvv1.VersionRange{First: page.FirstVersion, Last: removal.cursor.LastVersion}
+		removal.lastCommandTime = page.LastCommandTime
 		return err
 	case !removal.canUsePartner:
 		return fmt.Errorf("%w: %w, and no intact replica has the same log", proof.ErrIncompleteShard, err)

@@ -147,7 +147,7 @@ func (r *applyRun) applyRank(transactions []*scheduledTransaction, rank int) err
 			return err
 		}
 	}
-	for {
+	for multiTag := pending; ; {
 		unfinished, err := r.executeTransactions(pending)
 		if err == nil {
 			err = r.checkParts(unfinished)
@@ -155,10 +155,26 @@ func (r *applyRun) applyRank(transactions []*scheduledTransaction, rank int) err
 		if err == nil {
 			pending, err = r.settleTransactions(unfinished, rank)
 		}
-		if err != nil || len(pending) == 0 {
+		if err != nil {
 			return err
+		} else if len(pending) == 0 {
+			return r.countDroppedParts(multiTag)
 		}
 	}
+}
+
+// countDroppedParts takes transactions that have their outcome. A replayed execution does not say which attempt has written them.
+func (r *applyRun) countDroppedParts(transactions []*multiTagTransaction) error {
+	isNotReplayed := func(m *multiTagTransaction) bool {
+		return m.result.Status != command.StatusApplied || !m.result.Replayed
+	}
+	if err := r.checkParts(slices.DeleteFunc(slices.Clone(transactions), isNotReplayed)); err != nil {
+		return err
+	}
+	for _, m := range transactions {
+		r.window.summary.coverage.addMultiTagTransaction(m)
+	}
+	return nil
 }
 
 // executeTransactions also sends the other commands of the window. It returns the transactions that are not known to be present.

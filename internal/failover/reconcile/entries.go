@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -240,7 +239,7 @@ func (t *shardTask) exportRejection(entry *raft.Entry) error {
 	version := computeVersion(entry.GetID())
 	return t.emitWrite(Write{
 		ExportedWrite: command.ExportedWrite{Version: version}, RequestID: decoded.RequestID, Rules: command.ReapplicationRules{IsRejection: true},
-		Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex,
+		Time: convertEntryTime(entry.Time), Committed: entry.Index <= t.commitIndex,
 	}, entry.GetID())
 }
 

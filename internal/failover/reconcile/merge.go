@@ -69,12 +69,16 @@ func (r openReplica) exportKeys(kind stepKind) error {
 	if err != nil {
 		return err
 	}
+	previousWriteCount := r.writeCount
 	r.outputError = visitWrites(func(write *Write) error {
 		if isDivided {
 			return r.emitPositionedWrite(*write)
 		}
 		return r.emitWrite(*write, end.EntryID)
 	})
+	if r.writeCount > previousWriteCount { // Only an entry has the time of its write.
+		r.period.addPeriod(writePeriod{last: convertEntryTime(image.GetLastCommandTime()), isFirstUnknown: true})
+	}
 	r.cursor, r.copied, r.pending, r.mergedIndex = end, nil, nil, end.Index
 	r.trimDiverged()
 	return r.outputError

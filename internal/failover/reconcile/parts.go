@@ -3,7 +3,6 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -70,7 +69,7 @@ func decodeSteps(entry *raft.Entry) ([]transaction.Step, error) {
 }
 
 func (t *shardTask) makeTemplate(entry *raft.Entry) Write {
-	template := Write{Transaction: computeVersion(entry.GetID()), Time: time.Unix(int64(entry.Time), 0).UTC(), Committed: entry.Index <= t.commitIndex}
+	template := Write{Transaction: computeVersion(entry.GetID()), Time: convertEntryTime(entry.Time), Committed: entry.Index <= t.commitIndex}
 	template.Rules.Epoch = max(t.cursor.Epoch, entry.Epoch)
 	return template
 }

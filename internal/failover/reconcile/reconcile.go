@@ -57,8 +57,8 @@ type Summary struct {
 	// shard whose writes are missing or unproven.
 	Unreadable             []error
 	WriteCount, ShardCount int
-	// FirstTime and LastTime are the range of Write.Time in the written keys, or zero.
-	FirstTime, LastTime time.Time
+	// period covers the written keys.
+	period writePeriod
 	// UncoveredShards are those in the report for which a majority of the voters is in no store.
 	UncoveredShards []base.ShardID
 	// PartlyReadShards are the other ones in the report with a replica in no store. A forced recovery of which the promoted
@@ -179,12 +179,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 
 func (s *Summary) addTask(task *shardTask, isReported bool) {
 	s.WriteCount += task.writeCount
-	if !task.firstTime.IsZero() && (s.FirstTime.IsZero() || task.firstTime.Before(s.FirstTime)) {
-		s.FirstTime = task.firstTime
-	}
-	if task.lastTime.After(s.LastTime) {
-		s.LastTime = task.lastTime
-	}
+	s.period.addPeriod(task.period)
 	if task.writeCount > 0 {
 		s.ShardCount++
 	}

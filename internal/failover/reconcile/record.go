@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -32,9 +30,7 @@ func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summ
 	description := &twinkvv1.RecordExportRequest{
 		Generation: plan.Report.Generation, WriteCount: uint64(summary.WriteCount), Complete: isExportComplete(plan, summary),
 	}
-	if !summary.FirstTime.IsZero() {
-		description.FirstDroppedAt, description.LastDroppedAt = timestamppb.New(summary.FirstTime), timestamppb.New(summary.LastTime)
-	}
+	description.FirstDroppedAt, description.LastDroppedAt = summary.period.encodeBounds()
 	for _, store := range slices.Sorted(slices.Values(summary.ExportedStores)) {
 		if fingerprint, wasRead := summary.fingerprints[store]; wasRead {
 			description.StoreFingerprints = append(description.StoreFingerprints, uint64(fingerprint))

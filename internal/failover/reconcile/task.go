@@ -1,11 +1,9 @@
 package reconcile
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -78,8 +76,8 @@ type shardTask struct {
 	firstVersion base.Version
 	// listsRejections is set if the export of the previous promotion may still need the dropped rejections.
 	listsRejections bool
-	// firstTime and lastTime are the range of Write.Time in the written keys, or zero.
-	firstTime, lastTime time.Time
+	// period covers the written keys.
+	period writePeriod
 	// resumedAt is Write.ResumedAt.
 	resumedAt base.Version
 	// historyHasConditions is set if the cluster had version.V4 at the promotion.
@@ -395,7 +393,7 @@ func (t *shardTask) emitPositionedWrite(write Write) error {
 	write.Rules.FirstDiverged, write.Rules.LastDiverged = t.getDivergedVersions()
 	if len(write.Key) > 0 && !write.IsCondition {
 		t.writeCount++
-		t.firstTime, t.lastTime = cmp.Or(t.firstTime, write.Time), cmp.Or(write.Time, t.lastTime)
+		t.period.addTime(write.Time)
 		t.hasCommittedWrite = t.hasCommittedWrite || write.Committed
 	}
 	t.outputError = t.emit(&write)

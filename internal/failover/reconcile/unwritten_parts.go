@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/transaction"
@@ -20,12 +21,22 @@ type finalRecords struct {
 	table *transaction.Table
 	// isBehind is set if the best log may have later steps.
 	isBehind bool
+	// lastCommandTime, unless it is zero, stands for the times of the intents, which store none.
+	lastCommandTime time.Time
 }
 
 // captureRecords follows a step that has brought the keys of the replica to the cursor.
 func (r openReplica) captureRecords() {
-	if table, err := r.state.LoadTransactions(r.shard); err == nil {
-		r.records = finalRecords{table: table}
+	table, err := r.state.LoadTransactions(r.shard)
+	if err != nil {
+		return
+	}
+	if r.records = (finalRecords{table: table}); table == nil || table.CountIntents() == 0 {
+		return
+	}
+	if image, err := r.state.OpenView(r.shard); err == nil {
+		defer image.Close()
+		r.records.lastCommandTime = convertEntryTime(image.GetLastCommandTime())
 	}
 }
 
@@ -62,6 +73,7 @@ func exportUnwrittenParts(tasks []*shardTask, sources []offline.Source) error {
 			if err := task.emitIntent(intent, task.logs[0].GetLastID(), template); err != nil {
 				return err
 			}
+			task.period.addTime(task.records.lastCommandTime)
 		}
 	}
 	return nil

@@ -182,6 +182,6 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 func (s *removalSession) makePage(start kv.RemovalStart, hasMore bool) *failoverpb.ChangePage {
 	return &failoverpb.ChangePage{
 		Shard: uint32(s.shard), FirstVersion: uint64(start.FirstVersion), FirstEpoch: uint64(start.FirstEpoch),
-		HasReapplication: start.HasReapplication, HasMore: hasMore, KeyCount: new(uint64(0)),
+		LastCommandTime: start.LastCommandTime, HasReapplication: start.HasReapplication, HasMore: hasMore, KeyCount: new(uint64(0)),
 	}
 }

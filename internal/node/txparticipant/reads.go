@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
 // An attempt may be acknowledged as soon as its votes are sent, so a read must not miss an intent with a sent vote. That
@@ -45,10 +46,10 @@ type readState struct {
 	voteCount       uint64
 }
 
-// scope is the key of a get, or the prefix of a scan.
+// scope is the key of a get, the prefix of a scan, or the items of the work list.
 type scope struct {
-	key      string
-	isPrefix bool
+	key                  string
+	isPrefix, isWorkList bool
 }
 
 type holdPhase uint8
@@ -75,24 +76,39 @@ type hold struct {
 	timeout             time.Duration
 }
 
+// dependsOnIntents reports whether the commit of an intent can change the result of query. That of an exported transaction closes its item
+// in the work list.
+func dependsOnIntents(query *command.Query) bool {
+	return query.Kind != command.QueryWorkList || bytes.HasPrefix(query.Key, []byte(reapply.ItemPrefix))
+}
+
 func makeScope(query *command.Query) scope {
-	return scope{key: string(query.Key), isPrefix: query.Kind != command.QueryGet}
+	result := makeScopeWithoutKey(query)
+	result.key = string(query.Key)
+	return result
+}
+
+// makeScopeWithoutKey allocates no memory.
+func makeScopeWithoutKey(query *command.Query) scope {
+	return scope{isPrefix: query.Kind != command.QueryGet, isWorkList: query.Kind == command.QueryWorkList}
 }
 
 // isWrittenBy reports whether intent writes a key of the hold's scope.
 func (h *hold) isWrittenBy(intent *transaction.Intent) bool {
+	if h.isWorkList {
+		return len(intent.Reapplication) > 0
+	}
 	return slices.ContainsFunc(intent.Locks, func(lock transaction.Lock) bool {
 		return lock.IsWritten && (h.isPrefix || len(lock.Key) == len(h.keyBytes)) && bytes.HasPrefix(lock.Key, h.keyBytes)
 	})
 }
 
-// listWriters returns the intents that write key, or with isPrefix any key that starts with it. The caller must not change them.
-func (s *Shard) listWriters(key []byte, isPrefix bool) []*transaction.Intent {
-	if isPrefix {
-		probe := hold{scope: scope{isPrefix: true}, keyBytes: key}
-		return slices.DeleteFunc(s.table.ListIntents(), func(intent *transaction.Intent) bool { return !probe.isWrittenBy(intent) })
+// listWriters returns the intents that write the scope of h. The caller must not change them.
+func (s *Shard) listWriters(h *hold) []*transaction.Intent {
+	if h.isPrefix {
+		return slices.DeleteFunc(s.table.ListIntents(), func(intent *transaction.Intent) bool { return !h.isWrittenBy(intent) })
 	}
-	if held := s.table.FindLocks(key); held != nil && held.IsWritten {
+	if held := s.table.FindLocks(h.keyBytes); held != nil && held.IsWritten {
 		return held.Holders
 	}
 	return nil
@@ -102,12 +118,12 @@ func (s *Shard) listWriters(key []byte, isPrefix bool) []*transaction.Intent {
 func (s *Shard) AdmitRead(read Read) bool {
 	*read.GetTicket() = Ticket{voteCount: s.voteCount}
 	switch query := read.GetQuery(); {
-	case query.Kind == command.QueryWorkList, s.table == nil && !s.mayHaveIntents:
+	case !dependsOnIntents(query), s.table == nil && !s.mayHaveIntents:
 		return true
 	case s.table == nil:
 		s.deferredReads = append(s.deferredReads, read)
 		return false
-	case s.table.CountIntents() == 0 || len(s.listWriters(query.Key, query.Kind != command.QueryGet)) == 0:
+	case s.table.CountIntents() == 0 || len(s.listWriters(&hold{scope: makeScopeWithoutKey(query), keyBytes: query.Key})) == 0:
 		return true
 	default:
 		s.delayRead(read)
@@ -127,7 +143,7 @@ func (s *Shard) admitDeferredReads() {
 // FinishLookup reports whether the lookup of read is valid. Otherwise the Shard starts another one, from a later call of Advance.
 func (s *Shard) FinishLookup(read Read) (isValid bool) {
 	ticket := read.GetTicket()
-	isValid = ticket.voteCount == s.voteCount || read.GetQuery().Kind == command.QueryWorkList
+	isValid = ticket.voteCount == s.voteCount || !dependsOnIntents(read.GetQuery())
 	if h := ticket.hold; h != nil {
 		isValid, ticket.hold = !h.isViolated, nil
 		s.markChanged()
@@ -228,7 +244,7 @@ func (s *Shard) advanceReads() {
 
 // advanceHold takes a hold with only waiting reads.
 func (s *Shard) advanceHold(h *hold) {
-	writers := s.listWriters(h.keyBytes, h.isPrefix)
+	writers := s.listWriters(h)
 	isVoted := func(intent *transaction.Intent) bool { return !s.withheldIntents[intent] }
 	isOld := func(intent *transaction.Intent) bool { return intent.Priority <= h.threshold && isVoted(intent) }
 	if h.phase == phaseSuspended && !slices.ContainsFunc(writers, isOld) {

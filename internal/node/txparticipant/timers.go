@@ -94,7 +94,7 @@ func (s *Shard) requestAborts(now env.Instant) int {
 	}
 	for _, h := range s.holds {
 		if wait := now.Sub(h.startedAt); wait >= stallReportDelay {
-			for _, intent := range s.listWriters(h.keyBytes, h.isPrefix) {
+			for _, intent := range s.listWriters(h) {
 				reportHolder(intent, false, wait)
 			}
 		}

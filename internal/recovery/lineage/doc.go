@@ -5,7 +5,8 @@
 //   - The result of RankLogs does not depend on the order of its input. Its first log holds every entry that any log with the
 //     same recovery number knows to be committed.
 //   - A forced term exceeds every earlier term of the shard, so no version is issued twice.
-//   - The retained versions of DescribeShard contain that of an acknowledged write exactly if the log holds that write.
+//   - The retained versions of DescribeShard contain that of an acknowledged write exactly if the log holds its entry.
+//     The log can also hold another attempt of that request, or its abort, which the old site has replaced.
 //
 // # The record of recoveries
 //

@@ -73,6 +73,8 @@ func DescribeLoss(record *controlpb.PromotionRecord) losses.Verdict {
 		RemovalPath:          record.Report.Removal.GetExportPath(),
 		RemovalChecksum:      record.Report.Removal.GetChecksum(),
 		RemovedWriteCount:    record.Report.Removal.GetKeyCount(),
+		FirstRemovedAt:       record.Report.Removal.GetSnapshotTime(),
+		LastRemovedAt:        record.Report.Removal.GetLastCommandTime(),
 	}
 }
 

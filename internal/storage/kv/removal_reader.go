@@ -29,6 +29,8 @@ type RemovalStart struct {
 	// FirstVersion and FirstEpoch are those of the first removed command, or zero if there is none.
 	FirstVersion base.Version
 	FirstEpoch   base.Epoch
+	// LastCommandTime is Image.GetLastCommandTime. The history has no time of a single write.
+	LastCommandTime uint32
 	// HasReapplication is unset if the shard has decided no exported transaction in the removed epochs.
 	HasReapplication bool
 }
@@ -95,7 +97,14 @@ func (s *Store) ReadRemovalStart(shard base.ShardID, unapplied []raft.Entry, epo
 	if err != nil {
 		return RemovalStart{}, err
 	}
-	return RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch, HasReapplication: image.mayHaveDecisionFrom(epoch)}, nil
+	start := makeRemovalStart(image, units)
+	start.HasReapplication = image.mayHaveDecisionFrom(epoch)
+	return start, nil
+}
+
+// makeRemovalStart omits HasReapplication.
+func makeRemovalStart(image *Image, units *unitReader) RemovalStart {
+	return RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch, LastCommandTime: image.GetLastCommandTime()}
 }
 
 // mayHaveDecisionFrom is reapply.State.HasDecisionFrom, and true if the progress is unreadable.
@@ -120,8 +129,7 @@ func newRemovalReader(image *Image, epoch base.Epoch, lastVersion base.Version, 
 	if err != nil {
 		return nil, err
 	}
-	start := RemovalStart{FirstVersion: units.next.version, FirstEpoch: units.next.epoch}
-	r := &RemovalReader{RemovalStart: start, readsValues: readsValues, unitReader: units}
+	r := &RemovalReader{RemovalStart: makeRemovalStart(image, units), readsValues: readsValues, unitReader: units}
 	if r.undoneItems, err = listUndoneItems(image, epoch, lastVersion); err != nil {
 		return nil, err
 	}

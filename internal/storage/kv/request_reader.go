@@ -18,6 +18,9 @@ type StoredRequest struct {
 	IsInLaterSlot bool
 }
 
+// GetLastCommandTime returns the raft.Entry.Time of the last command of a client, or zero.
+func (s *Image) GetLastCommandTime() uint32 { return s.record.clock.lastTime }
+
 // GetRequestPeriods returns the range of the periods whose request IDs are remembered.
 func (s *Image) GetRequestPeriods() (oldest, newest uint32) {
 	return s.record.clock.period - (periodCount - 1), s.record.clock.period

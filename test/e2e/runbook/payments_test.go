@@ -251,7 +251,13 @@ func (s *clearingService) resolveConflicts(appliedIDs, discardedIDs []string) {
 	require.NoError(s.T, protojson.Unmarshal([]byte(s.RunCommand("dr", "report", "-o", "json")), report))
 	missing := report.MissingWrites[0]
 	require.Equal(s.T, []uint64{3 * uint64(len(discardedIDs)), 0}, []uint64{missing.Writes.Discarded, missing.Writes.Open})
-	require.Equal(s.T, missing.GetExportedWriteCount(), missing.Writes.Restored+missing.Writes.Discarded)
+	droppedCount := missing.Writes.Restored + missing.Writes.Discarded
+	if s.tags(0, 0) == s.tags(0, 1) {
+		require.Equal(s.T, missing.GetExportedWriteCount(), droppedCount)
+	}
+	// The promoted site finishes some exported transfers by itself. Of those that async has acknowledged, each sender has at most one.
+	require.LessOrEqual(s.T, droppedCount, missing.GetExportedWriteCount())
+	require.GreaterOrEqual(s.T, int(droppedCount), 3*(len(s.listPayments(func(p *payment) bool { return p.isAsync }))-senderCount))
 	require.IsNonDecreasing(s.T, []int64{
 		missing.FirstDroppedAt.Seconds, missing.LastDroppedAt.Seconds, report.Fence.ConfirmedAt.Seconds, report.PlannedAt.Seconds, report.FirstWriteAt.Seconds,
 	})

@@ -168,9 +168,11 @@ func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.Apply
 // ApplyExport returns the reasons of the conflicts. A dry run before, and a rerun after, must list the same transactions.
 func (s *ReconciledShard) ApplyExport(file []byte) (reasons []reconcile.Reason) {
 	var versions [3][]base.Version
+	var droppedCounts [3]uint64
 	for run := range versions {
 		summary, err := s.TryApply(file, run == 0)
 		require.NoError(s.T, err)
+		droppedCounts[run] = summary.CountDroppedWrites()
 		for _, conflict := range summary.Conflicts {
 			if versions[run] = append(versions[run], conflict.Version); run == 1 {
 				reasons = append(reasons, conflict.Reason)
@@ -179,6 +181,7 @@ func (s *ReconciledShard) ApplyExport(file []byte) (reasons []reconcile.Reason) 
 		require.Equal(s.T, versions[0], versions[run], "run=%d", run)
 		require.True(s.T, run < 2 || summary.AppliedCount == 0, "a rerun applied %d transactions", summary.AppliedCount)
 	}
+	require.Equal(s.T, droppedCounts[1], droppedCounts[2], "a rerun has counted other dropped writes")
 	return reasons
 }
 

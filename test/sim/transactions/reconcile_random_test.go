@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -149,19 +150,77 @@ func (r *paymentRun) hasRevivedAttempt() (isRevived bool) {
 	return isRevived
 }
 
+// countPresentWrites returns the writes of the payments that have their receipt.
+func (r *paymentRun) countPresentWrites() (writeCount uint64) {
+	values := r.readAllValues()
+	for _, p := range r.payments {
+		if values[string(p.writes[1].Key)] != "" {
+			writeCount += uint64(len(p.writes))
+		}
+	}
+	return writeCount
+}
+
+// decideSurvival is the rule of "Report" in docs/operating/promotion.md.
+func decideSurvival(report *twinkvv1.PromotionReport, p *payment) (hasSurvived, isDecided bool) {
+	if !slices.Contains(report.PossiblyMissingStateIds, uint64(p.response.StateID)) {
+		return true, !report.LaterStatesPossiblyMissing
+	}
+	parts, isRetained, hasTail := slices.Collect(p.response.Result.Parts.IterateParts()), true, false
+	isMultiTag := len(parts) > 0
+	if !isMultiTag {
+		parts = []command.Part{{Shard: p.request.Shard, Version: p.response.Result.Version}}
+	}
+	for _, part := range parts {
+		index := slices.IndexFunc(report.Shards, func(shard *twinkvv1.AffectedShard) bool { return shard.Shard == uint32(part.Shard) })
+		if index < 0 {
+			return false, false
+		}
+		shard := report.Shards[index]
+		isRetained = isRetained && sim.ContainsVersion(&command.Response{Result: command.Result{Version: part.Version}}, shard.RetainedVersions...)
+		hasTail = hasTail || shard.GetLastRetainedVersion() > shard.GetLastCommittedVersion()
+	}
+	if isMultiTag {
+		return true, isRetained && !hasTail
+	}
+	return isRetained, isRetained || !hasTail
+}
+
+// checkSurvivalRule must precede any apply or retry.
+func (r *paymentRun) checkSurvivalRule() {
+	values, report := r.readAllValues(), r.ReadPlan().Report
+	for index, p := range r.payments {
+		if !p.hasStatus(func(status command.Status) bool { return status == command.StatusApplied }) {
+			continue
+		}
+		if hasSurvived, isDecided := decideSurvival(report, p); isDecided {
+			require.Equal(r.t, hasSurvived, values[string(p.writes[1].Key)] != "", "payment index=%d", index)
+		}
+	}
+}
+
 func (r *paymentRun) runDrill() {
 	areWritesHeld := r.DrawChance(0.5)
 	r.exports.EpochBatchSize = int64(r.Options.Seed % 2)
 	r.loseSite(promotion.PromoteOptions{HoldWrites: areWritesHeld})
-	missingCount := r.checkBooks()
+	missingCount, retainedWriteCount := r.checkBooks(), r.countPresentWrites()
+	r.checkSurvivalRule()
 	mayConflict := !areWritesHeld || r.hasRevivedAttempt()
 	for index := 0; index < len(r.payments) && !areWritesHeld; index++ {
 		if p := r.payments[index]; r.DrawChance(0.1) {
 			p.response = r.retryRequest(p.request)
 		}
 	}
-	conflicts := r.applyWithFaults(areWritesHeld).Conflicts
+	summary := r.applyWithFaults(areWritesHeld)
+	conflicts := summary.Conflicts
 	r.RunFor(time.Second)
+	if areWritesHeld {
+		expectedCount := r.countPresentWrites() - retainedWriteCount
+		for _, conflict := range conflicts {
+			expectedCount += uint64(conflict.WriteCount)
+		}
+		require.Equal(r.t, expectedCount, summary.CountDroppedWrites())
+	}
 	require.LessOrEqual(r.t, r.checkBooks(), len(conflicts))
 	require.False(r.t, slices.ContainsFunc(conflicts, func(conflict reconcile.Conflict) bool { return conflict.Reason == reconcile.ReasonPartsMissing }))
 	require.True(r.t, mayConflict || len(conflicts) == 0, "conflicts with held writes: %+v", conflicts)

@@ -422,10 +422,13 @@ type RemovedWrites struct {
 	// Unset until an apply has processed every removed transaction.
 	Result *v1.AppliedExport `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// twinkv.v1.Removal.checksum and key_count.
-	Checksum      uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	WriteCount    uint64 `protobuf:"varint,4,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checksum   uint64 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	WriteCount uint64 `protobuf:"varint,4,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// twinkv.v1.Removal.snapshot_time and last_command_time.
+	FirstRemovedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_removed_at,json=firstRemovedAt,proto3" json:"first_removed_at,omitempty"`
+	LastRemovedAt  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=last_removed_at,json=lastRemovedAt,proto3" json:"last_removed_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemovedWrites) Reset() {
@@ -486,6 +489,20 @@ func (x *RemovedWrites) GetWriteCount() uint64 {
 	return 0
 }
 
+func (x *RemovedWrites) GetFirstRemovedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FirstRemovedAt
+	}
+	return nil
+}
+
+func (x *RemovedWrites) GetLastRemovedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastRemovedAt
+	}
+	return nil
+}
+
 var File_internal_controller_losses_lossespb_losses_proto protoreflect.FileDescriptor
 
 const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
@@ -524,14 +541,16 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\"|\n" +
 	"\x06Export\x12@\n" +
 	"\vdescription\x18\x01 \x01(\v2\x1e.twinkv.v1.RecordExportRequestR\vdescription\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\x9f\x01\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\xa9\x02\n" +
 	"\rRemovedWrites\x12\x1f\n" +
 	"\vexport_path\x18\x01 \x01(\tR\n" +
 	"exportPath\x120\n" +
 	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1f\n" +
 	"\vwrite_count\x18\x04 \x01(\x04R\n" +
-	"writeCount*k\n" +
+	"writeCount\x12D\n" +
+	"\x10first_removed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstRemovedAt\x12B\n" +
+	"\x0flast_removed_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\rlastRemovedAt*k\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_PROMOTION\x10\x01\x12\x11\n" +
@@ -578,11 +597,13 @@ var file_internal_controller_losses_lossespb_losses_proto_depIdxs = []int32{
 	9,  // 8: twinkv.losses.Export.description:type_name -> twinkv.v1.RecordExportRequest
 	10, // 9: twinkv.losses.Export.result:type_name -> twinkv.v1.AppliedExport
 	10, // 10: twinkv.losses.RemovedWrites.result:type_name -> twinkv.v1.AppliedExport
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 11: twinkv.losses.RemovedWrites.first_removed_at:type_name -> google.protobuf.Timestamp
+	6,  // 12: twinkv.losses.RemovedWrites.last_removed_at:type_name -> google.protobuf.Timestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_losses_lossespb_losses_proto_init() }

@@ -61,7 +61,7 @@ function renderPromotion({ promotion, stale, missing_writes: recoveries }) {
 
 function createRecovery({ id, time, state, open: isOpen, summary, exported_write_count: exportedCount, open_conflict_count: conflictCount, acceptance }) {
   const details = [
-    time && formatTime(time), exportedCount > 0 && `${formatNoun(exportedCount, "write")} exported from the old disks`,
+    time && formatTime(time), exportedCount > 0 && `${formatNoun(exportedCount, "write")} exported`,
     conflictCount > 0 && formatNoun(conflictCount, "open conflict"),
     acceptance && `accepted at ${formatTime(acceptance.time)} by ${acceptance.actor}: ${acceptance.reason}`,
   ];
