@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -26,6 +27,8 @@ const (
 	partSize = 8 << 20
 	// maxAttemptCount bounds the attempts of a download without progress, and of a conditional write.
 	maxAttemptCount = 10
+	// stallTimeout bounds each write of a request and each read of a download. The transfer then continues on another connection.
+	stallTimeout = 30 * time.Second
 	// removalTimeout bounds RemoveFiles.
 	removalTimeout = 5 * time.Minute
 	// maxIdleConnectionCount keeps a connection for each file in progress.
@@ -37,9 +40,31 @@ var getTransport = sync.OnceValues(func() (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err == nil {
 		transport.MaxIdleConnsPerHost = maxIdleConnectionCount
+		addWriteTimeout(transport)
 	}
 	return transport, err
 })
+
+// addWriteTimeout covers the time before transport.ResponseHeaderTimeout, which starts once a request has been written.
+func addWriteTimeout(transport *http.Transport) {
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return writeTimeoutConnection{connection}, nil
+	}
+}
+
+type writeTimeoutConnection struct{ net.Conn }
+
+func (c writeTimeoutConnection) Write(buffer []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(buffer)
+}
 
 // bucketDirectory implements Directory.
 type bucketDirectory struct {
@@ -140,7 +165,7 @@ func (d *bucketDirectory) OpenFile(name string, offset int64) (io.ReadCloser, er
 	return file, nil
 }
 
-// download continues after a broken connection, because a restore can leave one idle for minutes.
+// download continues after a broken or stalled connection, because a restore can leave one idle for minutes.
 type download struct {
 	directory *bucketDirectory
 	name      string
@@ -171,7 +196,7 @@ func (f *download) sendRequest() error {
 
 func (f *download) Read(buffer []byte) (int, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		size, err := f.body.Read(buffer)
+		size, err := f.readBody(buffer)
 		f.offset += int64(size)
 		switch {
 		case errors.Is(err, io.EOF):
@@ -186,6 +211,17 @@ func (f *download) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+// readBody closes the body after stallTimeout, which ends the read.
+func (f *download) readBody(buffer []byte) (int, error) {
+	body := f.body
+	timer := time.AfterFunc(stallTimeout, func() { _ = body.Close() })
+	size, err := body.Read(buffer)
+	if !timer.Stop() && err != nil {
+		err = fmt.Errorf("no data has arrived for stallTimeout=%s", stallTimeout)
+	}
+	return size, err
 }
 
 func (f *download) Close() error { return f.body.Close() }
