@@ -518,11 +518,15 @@ class Client:
             self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
 
     def _send_call(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:
+        """Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs."""
+        with self._get_process_state().connection_limit:
+            return self._call_current_endpoint(path, body, headers)
+
+    def _call_current_endpoint(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:
         """Sends one POST with body, or one GET without. A retryable failure selects the next endpoint."""
         index = self._endpoint_index
         try:
-            with self._get_process_state().connection_limit:
-                response, content = self._exchange_messages(index, path, body, headers)
+            response, content = self._exchange_messages(index, path, body, headers)
         except (OSError, http.client.HTTPException) as error:
             self._close_idle_connections(index)
             failure = self._convert_connection_error(index, error)

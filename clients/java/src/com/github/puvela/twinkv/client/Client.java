@@ -442,8 +442,18 @@ public final class Client {
     return isRejected ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
   }
 
-  /** Sends one POST with body, or one GET without. A retryable failure selects the next endpoint. */
+  /** Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs. */
   private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+    connectionLimit.acquire();
+    try {
+      return callCurrentEndpoint(path, body, readOptions);
+    } finally {
+      connectionLimit.release();
+    }
+  }
+
+  /** Sends one POST with body, or one GET without. A retryable failure selects the next endpoint. */
+  private HttpResponse<byte[]> callCurrentEndpoint(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
     int index = endpointIndex.get();
     HttpRequest.Builder request = HttpRequest.newBuilder(endpoints.get(index).resolve(path));
     if (body != null) {
@@ -486,17 +496,12 @@ public final class Client {
   }
 
   private HttpResponse<byte[]> exchangeMessages(HttpRequest request) throws ExecutionException, TimeoutException, InterruptedException {
-    connectionLimit.acquire();
+    // The timeout of an HttpRequest would not cover the response's body.
+    CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      // The timeout of an HttpRequest would not cover the response's body.
-      CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-      try {
-        return response.get(options.callTimeout.toNanos(), TimeUnit.NANOSECONDS);
-      } finally {
-        response.cancel(true);
-      }
+      return response.get(options.callTimeout.toNanos(), TimeUnit.NANOSECONDS);
     } finally {
-      connectionLimit.release();
+      response.cancel(true);
     }
   }
 
