@@ -159,6 +159,15 @@ func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
 	return group != nil && base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index) >= version
 }
 
+func (p *Process) hasLogOnlyReplica() bool {
+	for shard := range base.ShardID(p.Cluster.Options.ShardCount) {
+		if group := p.GetGroup(shard); group != nil && group.IsLogOnly() {
+			return true
+		}
+	}
+	return false
+}
+
 // PromoteAfterRefusal promotes site. It requires that fence and promote ask for a confirmation exactly if the site
 // lacks a shard.
 func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.FenceOptions) (report *twinkvv1.PromotionReport) {
@@ -175,7 +184,11 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.Fence
 		if needsEarlierDisk && !slices.ContainsFunc(c.GetSiteNodes(site), (*Process).hasReplacedStore) {
 			c.Failf("I11: %s returned error=%v, but no running node has had an earlier store", name, err)
 		}
-		if isRefused && !isOutdated && !needsEarlierDisk && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
+		dropsLog := errors.Is(err, promotion.ErrLongerLogsDropped)
+		if dropsLog && !slices.ContainsFunc(c.GetSiteNodes(site), (*Process).hasLogOnlyReplica) {
+			c.Failf("I11: %s returned error=%v, but no running node has a log-only replica", name, err)
+		}
+		if isRefused && !isOutdated && !needsEarlierDisk && !dropsLog && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
 		}
 		if isRefused {

@@ -121,6 +121,9 @@ func explainRecoveryError(err error) error {
 	case errors.Is(err, promotion.ErrEarlierDisksNeeded):
 		return fmt.Errorf("%w\nRestart those nodes on their earlier disks, and start any missing node. If a node has quarantined its earlier store, "+
 			"stop it, move store/ aside and rename quarantine-TIME/ to store/. If the disks are lost, pass --confirm-data-loss CLUSTER_NAME", err)
+	case errors.Is(err, promotion.ErrLongerLogsDropped):
+		return fmt.Errorf("%w\nStart any missing node, or bring the other site back. If neither is possible, pass "+
+			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr reconcile' then finds those writes only on the disks of the other voters", err)
 	case errors.Is(err, promotion.ErrShardsUncovered):
 		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
 			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)

@@ -37,6 +37,8 @@ type SiteCoverage struct {
 	MissingNodes []string `json:"missing_nodes"`
 	// EarlierDiskNodes answered with a new disk, and their earlier one may have a better log of some shard than any that answered.
 	EarlierDiskNodes []string `json:"earlier_disk_nodes"`
+	// longerLogNodes is the result of findLongerLogNodes.
+	longerLogNodes []string
 }
 
 func (s SiteCoverage) String() string {
@@ -91,16 +93,17 @@ func computeCoverage(view *failover.ClusterView, site base.SiteID, nodes []failo
 	}
 	coverage.OutdatedCount = len(findMissingSuccessors(view, site, nodes, logsByShard))
 	coverage.EarlierDiskNodes = findNeededEarlierStores(view, nodes, logsByShard)
+	coverage.longerLogNodes = findLongerLogNodes(view, logsByShard)
 	return coverage, err
 }
 
-// checkCoverage fails unless every shard is covered and needs no earlier disk, or confirmation is the cluster's name.
+// checkCoverage fails unless every shard is covered and needs no earlier disk or log-only voter, or confirmation is the cluster's name.
 func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmation string) error {
 	isConfirmed, err := view.ParseConfirmation(confirmation)
 	if err != nil || isConfirmed {
 		return err
 	}
-	return errors.Join(checkReplicaCounts(coverage), checkEarlierDisks(coverage))
+	return errors.Join(checkReplicaCounts(coverage), checkEarlierDisks(coverage), checkLongerLogs(coverage))
 }
 
 // checkFeedCoverage refuses to take back what the default feed may have delivered while one secondary replica was behind.

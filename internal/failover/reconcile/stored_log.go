@@ -149,7 +149,7 @@ func coversEveryMajority(logs []*storedLog, retained *lineage.ReplicaLog, promot
 	return !slices.ContainsFunc(configs, func(config *raft.Config) bool {
 		var missingMembers uint16
 		for index, member := range config.Members {
-			if !isReplicaRead(member.ID, logs, promotedStores) {
+			if !isReplicaRead(member, logs, promotedStores) {
 				missingMembers |= 1 << index
 			}
 		}
@@ -157,8 +157,10 @@ func coversEveryMajority(logs []*storedLog, retained *lineage.ReplicaLog, promot
 	})
 }
 
-func isReplicaRead(id base.ReplicaID, logs []*storedLog, promotedStores []uint32) bool {
-	return slices.Contains(promotedStores, uint32(id.GetStore())) || slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == id })
+// isReplicaRead reports whether the entries of member are retained or in logs. A promotion retains no log-only replica.
+func isReplicaRead(member raft.Member, logs []*storedLog, promotedStores []uint32) bool {
+	return !member.LogOnly && slices.Contains(promotedStores, uint32(member.ID.GetStore())) ||
+		slices.ContainsFunc(logs, func(log *storedLog) bool { return log.ID == member.ID })
 }
 
 // hasUnreadReplica takes the arguments with which coversEveryMajority was true. It ignores members without data.
@@ -167,7 +169,7 @@ func hasUnreadReplica(logs []*storedLog, retained *lineage.ReplicaLog, promotedS
 		return cmp.Compare(a.Committed.Index, b.Committed.Index)
 	})
 	return slices.ContainsFunc(latest.Committed.Config.Members, func(member raft.Member) bool {
-		return !member.LogOnly && !isReplicaRead(member.ID, logs, promotedStores)
+		return !member.LogOnly && !isReplicaRead(member, logs, promotedStores)
 	})
 }
 
