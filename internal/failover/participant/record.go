@@ -96,6 +96,16 @@ func (p *Participant) AmendReport(generation base.Generation, stateID base.State
 	}
 }
 
+// AmendForDamage amends the report of the promotion that started generation, because shard has no intact replica. A promotion
+// reads no data, so the damage may precede it. The host calls it until the fenced site, which may have the data, has rejoined.
+func (p *Participant) AmendForDamage(generation base.Generation, shard base.ShardID, now time.Time) {
+	if record := p.findRecord(generation); record != nil {
+		if amendment := verdict.AmendForDamage(record, shard, now); amendment != nil {
+			p.mergeRecord(&controlpb.PromotionRecord{Report: record.Report, Amendments: []*twinkvv1.Amendment{amendment}}, nil)
+		}
+	}
+}
+
 // ExchangeRecord merges the node's record with that of the controllers if they differ. The host calls it
 // periodically with its generation.
 func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation, controllers *agent.Agent) {

@@ -14,6 +14,16 @@ import (
 // GetRepairManager returns the owner of the damaged replicas.
 func (p *Partition) GetRepairManager() *repair.Manager { return p.repair }
 
+// FindShardWithoutIntactReplica returns a shard that is damaged here and on every other member of this site with data.
+func (p *Partition) FindShardWithoutIntactReplica() (shard base.ShardID, isFound bool) {
+	for _, shard := range p.repair.GetDamagedShards() {
+		if r := p.findReplica(shard); r != nil && len(r.getMembers()) > 0 && !r.hasIntactMember(p.options.Self.Site, func(base.ReplicaID) bool { return true }) {
+			return shard, true
+		}
+	}
+	return 0, false
+}
+
 func (r *replica) markDamaged() *repair.Damage {
 	return r.partition.repair.MarkDamaged(repairReplica{r})
 }

@@ -105,6 +105,16 @@ func AmendForFencedSite(
 	return NewAmendment(record, assumed+1, stateID, evidence, now)
 }
 
+// AmendForDamage returns the amendment for a shard without an intact replica, or nil if the amended report already names every state.
+func AmendForDamage(record *controlpb.PromotionRecord, shard base.ShardID, now time.Time) *twinkvv1.Amendment {
+	evidence := fmt.Sprintf("shard=%d has only damaged replicas, so keep the fenced site's disks; `twinkv salvage` lists the unreadable keys", shard)
+	amendment, named := NewAmendment(record, base.InitialStateID, GetHighestAssumedStateID(record.Report), evidence, now), ListMissingStateIDs(record)
+	if len(UniteSets(named, amendment.GetStateIds())) == len(named) {
+		return nil
+	}
+	return amendment
+}
+
 // NewAmendment returns the amendment that names the states from first through last for every shard, or nil if
 // earlier amendments name them all.
 func NewAmendment(record *controlpb.PromotionRecord, first, last base.StateID, evidence string, now time.Time) *twinkvv1.Amendment {

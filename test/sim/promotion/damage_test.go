@@ -1,0 +1,42 @@
+package promotion
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// Nothing reads the damaged value before the promotion.
+func TestUnreadDamageAmendsVerdict(t *testing.T) {
+	for name, test := range map[string]struct {
+		damagedCount int
+		missingIDs   []uint64
+	}{"one replica": {damagedCount: 1}, "both replicas": {damagedCount: 2, missingIDs: []uint64{1}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+				c.CheckReplicas()
+				for _, p := range c.GetSiteNodes(simtest.West)[:test.damagedCount] {
+					p.DamageValue(0, 0)
+				}
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+				require.NoError(t, err)
+				report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+				require.NoError(t, err)
+				simtest.RequireVerdict(t, report)
+				c.RunFor(5 * time.Second)
+				simtest.WaitForResponse(c, c.SubmitAttempt(c.FindLeader(0), c.NewGet(0, 0)))
+				c.RunFor(2 * sim.RecordDelay)
+				simtest.RequireVerdict(t, c.ReadPlan().Report, test.missingIDs...)
+				require.Equal(t, test.missingIDs, c.GetSummary().Promotion.PossiblyMissingStateIds)
+			})
+		})
+	}
+}
