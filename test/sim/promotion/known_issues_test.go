@@ -11,14 +11,33 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
+
+// partitionedCaller reaches none of the isolated nodes.
+type partitionedCaller struct {
+	failover.Caller
+	isolated []*sim.Process
+}
+
+func (c partitionedCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
+	nodes = slices.Clone(nodes)
+	for index, node := range nodes {
+		if slices.ContainsFunc(c.isolated, func(p *sim.Process) bool { return p.Spec.ID == node.ID }) {
+			nodes[index].Addresses.GRPC = "" // The simulation refuses that connection.
+		}
+	}
+	return c.Caller.CallNodes(nodes, request, timeout)
+}
 
 // A partition separates both primary replicas from all other servers and from the operator, but not from one client.
 func TestKnownIssueRetiredNodesAcknowledgeWrites(t *testing.T) {
@@ -32,11 +51,10 @@ func TestKnownIssueRetiredNodesAcknowledgeWrites(t *testing.T) {
 		layout := c.GetLayout(0)
 		isolated := layout[:2]
 		c.Network.Block(isolated, c.SelectProcesses(func(p *sim.Process) bool { return !slices.Contains(isolated, p) }))
-		for _, p := range isolated {
-			p.Spec.Addresses.GRPC = "unreachable:1"
-		}
 		c.RunFor(5 * time.Second)
-		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(isolated[0].Spec.Name, isolated[1].Spec.Name))
+		coordinator := c.NewCoordinator(nil)
+		coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
+		_, err := shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions(isolated[0].Spec.Name, isolated[1].Spec.Name))
 		require.NoError(t, err)
 		c.RunFor(5 * time.Second)
 		isAcknowledged := false
@@ -49,29 +67,39 @@ func TestKnownIssueRetiredNodesAcknowledgeWrites(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnreadDamageKeepsNoDataLoss(t *testing.T) {
+// The secondary site moves to copies of its directories. The copies and the primary site are lost, and the originals start.
+func TestKnownIssuePromotionTrustsOriginalOfMovedDirectory(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		c.RunOperations(time.Minute, c.NewPut(0, 0))
-		c.CheckReplicas()
-		for _, p := range c.GetSiteNodes(simtest.West) {
-			p.DamageValue(0, 0)
+		c.RunFor(time.Second)
+		for _, p := range c.Processes {
+			p.Kill()
 		}
-		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
-		require.NoError(t, err)
-		_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
-		require.NoError(t, err)
-		for range 3 {
-			c.RunFor(5 * time.Second)
-			for _, p := range c.GetSiteNodes(simtest.West) {
-				get := c.SubmitAttempt(p, c.NewGet(0, 0))
-				simtest.WaitForResponse(c, get)
-				require.NotEqual(t, command.CodeOK, get.Response.Code)
-			}
+		var restorations []func()
+		for _, p := range c.GetSite(simtest.West) {
+			original, watermarkRecord := p.CopyDisk(), p.Watermark
+			p.CutPower() // The copy runs on another host.
+			restorations = append(restorations, func() {
+				p.RestoreDisk(original)
+				p.Watermark = watermarkRecord
+			})
 		}
-		c.RunFor(2 * sim.RecordDelay)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.PossibleDataLoss, c.ReadPlan().Report.Verdict) })
+		sim.MakeGroupStart(c.Processes)()
+		c.WaitUntilSettled()
+		simtest.RequireSyncWrite(c, t)
+		evidence := c.DestroySite(simtest.East)
+		for _, restoreOriginal := range restorations {
+			restoreOriginal()
+		}
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		sim.MakeGroupStart(c.GetSite(simtest.West))()
+		c.RunFor(time.Second)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+		require.NoError(t, err)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.PossibleDataLoss, report.Verdict) })
 	})
 }
 
