@@ -2,16 +2,25 @@ package daemon
 
 import (
 	"context"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller"
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
+// controllerExitDelay lets the last heartbeat of a controller expire, so that no status after its exit shows it as up.
+const controllerExitDelay = timing.ControllerSuspectTimeout + 2*timing.TickInterval
+
 // RunController runs a controller until ctx ends or the controller fails.
 func RunController(ctx context.Context, process *Process) error {
-	return process.runWithRebuild(ctx, controller.ErrRebuildRequired, process.serveController)
+	err := process.runWithRebuild(ctx, controller.ErrRebuildRequired, process.serveController)
+	if err == nil {
+		time.Sleep(controllerExitDelay)
+	}
+	return err
 }
 
 func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error {

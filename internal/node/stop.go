@@ -23,6 +23,7 @@ func (n *Node) RequestStop(minDuration time.Duration, onStopped func()) {
 		minDuration = 0
 	}
 	n.stop, n.onStopped = shutdown.NewProcedure(n.now, n, minDuration), onStopped
+	n.agent.AnnounceStop()
 	n.advanceStop()
 }
 

@@ -10,7 +10,7 @@
 //   - The mode is not sync.
 //   - Shards are blocked, or have no leader with a majority.
 //   - Replicas are unreachable, behind or catching up: also learners, and the new replicas of a move.
-//   - Nodes or controllers are not up: no report for 750 ms, not admitted yet, or a stalled disk or network.
+//   - Nodes or controllers are not up: no report for 750 ms, not admitted yet, stopping, or a stalled disk or network.
 //   - Both replicas of a shard in one site share a rack: a repair found no node in another rack. The replicas move apart
 //     once one is added.
 //   - The secondary site is slow: its p99 round trip over about 8 s, its median round trip or its median disk sync exceeds

@@ -24,6 +24,8 @@ func (p *Process) GetHealth() string {
 		return controlpb.HealthDiskStalled
 	case p.IsUnanswered:
 		return controlpb.HealthOneWay
+	case p.Load.GetStopping(): // Its last report outlasts its exit.
+		return controlpb.HealthStopping
 	default:
 		return controlpb.HealthUp
 	}

@@ -679,7 +679,9 @@ type Load struct {
 	SnapshotTopologyVersion uint64     `protobuf:"varint,119,opt,name=snapshot_topology_version,json=snapshotTopologyVersion,proto3" json:"snapshot_topology_version,omitempty"`
 	Disk                    *DiskSpace `protobuf:"bytes,240,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The node acts as failed because its disk is full.
-	Withdrawn     bool `protobuf:"varint,241,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,241,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// A planned stop has begun.
+	Stopping      bool `protobuf:"varint,250,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,13 @@ func (x *Load) GetDisk() *DiskSpace {
 func (x *Load) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Load) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -3162,7 +3171,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x02 \x01(\rR\x11maxClusterVersion\x123\n" +
 	"\n" +
 	"relocation\x18\x03 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
-	"relocation\"\xfb\v\n" +
+	"relocation\"\x98\f\n" +
 	"\x04Load\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12#\n" +
@@ -3203,7 +3212,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\fstored_floor\x18p \x01(\tR\vstoredFloor\x12:\n" +
 	"\x19snapshot_topology_version\x18w \x01(\x04R\x17snapshotTopologyVersion\x12.\n" +
 	"\x04disk\x18\xf0\x01 \x01(\v2\x19.twinkv.control.DiskSpaceR\x04disk\x12\x1d\n" +
-	"\twithdrawn\x18\xf1\x01 \x01(\bR\twithdrawn\"O\n" +
+	"\twithdrawn\x18\xf1\x01 \x01(\bR\twithdrawn\x12\x1b\n" +
+	"\bstopping\x18\xfa\x01 \x01(\bR\bstopping\"O\n" +
 	"\tDiskSpace\x12!\n" +
 	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x02 \x01(\x03R\n" +

@@ -224,6 +224,7 @@ const (
 	HealthDiskStalled    = "disk-stalled"
 	HealthDiskFull       = "disk-full"
 	HealthNetworkStalled = "network-stalled"
+	HealthStopping       = "stopping"
 	HealthUnknown        = "unknown"
 )
 

@@ -27,6 +27,8 @@ type Agent struct {
 	// poller last asked for a report. It may have joined the cluster after this node's last topology.
 	poller       base.NodeID
 	nextReportAt env.Instant
+	// isStopping is set by AnnounceStop.
+	isStopping bool
 	// challenge is that of the last directive whose witness agreed with the disk. Every report returns it.
 	challenge uint64
 	// receipt is that of the last directive. It is replaced, never modified.
@@ -125,6 +127,12 @@ func New(environment env.Environment, host Host, options Options) *Agent {
 
 // ReportNow makes the next Advance send a report.
 func (a *Agent) ReportNow() { a.nextReportAt = 0 }
+
+// AnnounceStop reports at once, and in every later report, that this process is about to exit.
+func (a *Agent) AnnounceStop() {
+	a.isStopping = true
+	a.ReportNow()
+}
 
 // Advance sends what is due and returns the next deadline.
 func (a *Agent) Advance() env.Instant {

@@ -108,7 +108,7 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 		ArchiveBytes:  shards.ArchiveSize, CatchUpCount: uint32(shards.CatchUp.ShardCount),
 		CatchUpRemainingBytes: shards.CatchUp.RemainingBytes,
 	}
-	load.Withdrawn = a.IsWithdrawn(shards.Disk.Level)
+	load.Withdrawn, load.Stopping = a.IsWithdrawn(shards.Disk.Level), a.isStopping
 	if shards.Disk.TotalSize > 0 {
 		load.Disk = &controlpb.DiskSpace{StoredBytes: shards.StoredSize, SpareBytes: shards.Disk.GetSurplusSize()}
 	}

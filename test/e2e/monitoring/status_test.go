@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/test/e2e"
@@ -48,4 +49,12 @@ func TestUnknownValuesAreShownAsUnknown(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(t.Context(), "east-controller-1"))
 	waitForText("/v1/status", `"stale":true`, `"state_id":null`, `"unavailable_shard_count":null`, `"history":[]`)
 	require.Contains(t, f.TryCommand("status").Stdout, "state unknown")
+}
+
+// Otherwise the check of a restart node by node would pass although the controller has not returned.
+func TestControllerExitsAfterItsLastHeartbeatExpires(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{NodeCount: 4})
+	signaledAt := time.Now()
+	require.NoError(t, f.Cluster.TerminateProcesses(f.Context, "west-controller-1"))
+	require.Greater(t, time.Since(signaledAt), timing.ControllerSuspectTimeout)
 }

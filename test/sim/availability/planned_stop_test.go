@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -55,6 +56,21 @@ func TestStoppingNodeServesWithoutReadiness(t *testing.T) {
 		machine := leader.GetNode()
 		require.False(t, c.RunUntil(shutdownDelay-timing.TickInterval, func() bool { return !machine.IsServing() }))
 		c.WaitUntil("the exit", time.Second, func() bool { return leader.GetNode() != machine })
+	})
+}
+
+// The node has no replica, so no shard shows its absence.
+func TestStatusIsDegradedAtExitOfStoppedNode(t *testing.T) {
+	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		defer simtest.StartAllExcept(c)
+		spare, observer := simtest.FindSpareSecondary(c, layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]), layout[topology.SlotLeader]
+		c.RunFor(time.Second)
+		require.False(t, simtest.FetchStatusThrough(observer).Degraded)
+		spare.RequestStop(timing.TickInterval, func() {})
+		c.WaitUntil("the exit", timing.MaxStopDuration, func() bool { return !spare.IsRunning() })
+		status := simtest.FetchStatusThrough(observer)
+		require.Equal(t, controlpb.HealthStopping, status.Nodes[spare.Spec.ID-1].Health)
+		require.Contains(t, status.DegradedReasons, "not up: "+spare.Spec.Name)
 	})
 }
 
