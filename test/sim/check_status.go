@@ -298,7 +298,7 @@ func (c *statusChecker) findBestStates(generation base.Generation, window []stat
 					best.unsentCount = min(best.unsentCount, lost.missingCount)
 				}
 			}
-			isProtected := true
+			isProtected := c.hasConnectedSuccessor(leader, start)
 			for _, member := range leader.config.Members {
 				isSurvivor := func(other raft.Member) bool { return other.ID != member.ID && isConnected(other) }
 				isProtected = isProtected && hasMajority(leader.config, isSurvivor)
@@ -309,6 +309,17 @@ func (c *statusChecker) findBestStates(generation base.Generation, window []stat
 		}
 	}
 	return states
+}
+
+// hasConnectedSuccessor reports whether another voter has exchanged frames since start with a majority that omits leader.
+func (c *statusChecker) hasConnectedSuccessor(leader leaderSample, start time.Duration) bool {
+	return slices.ContainsFunc(leader.config.Members, func(successor raft.Member) bool {
+		from := c.GetProcess(successor.ID.GetNode())
+		return from != leader.process && !successor.IsLearner() && hasMajority(leader.config, func(voter raft.Member) bool {
+			to := c.GetProcess(voter.ID.GetNode())
+			return to != leader.process && c.Network.hasDeliveredSince(start, from, to) && c.Network.hasDeliveredSince(start, to, from)
+		})
+	})
 }
 
 func (c *statusChecker) checkShardCounts(status *twinkvv1.Status, bestStates map[base.ShardID]bestShardState) {
