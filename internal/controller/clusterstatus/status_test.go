@@ -9,6 +9,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata/metadatatest"
+	"github.com/puvela/twinkv/internal/core/env"
 )
 
 // makeHealthyInput returns a cluster in which node 5 serves the shards 0 and 1, and node 6 the shards 2 and 3.
@@ -122,4 +123,20 @@ func TestShardListOfResumedNodeHidesNoUnavailableShard(t *testing.T) {
 	require.Zero(t, builder.BuildStatus(input).UnavailableShardCount)
 	input.Processes[5].Load.ServingCount = 0
 	require.EqualValues(t, 2, builder.BuildStatus(input).UnavailableShardCount)
+}
+
+func TestGrowingBacklogHasNoEstimate(t *testing.T) {
+	input := makeHealthyInput(t)
+	load := input.Processes[4].Load
+	load.CatchUpByteRate = 1000
+	var now env.Instant
+	estimateSeconds := func(remainingSize int64) float64 {
+		now, load.CatchUpRemainingBytes = now.Add(time.Second), remainingSize
+		input.Backlog.AddSample(now, remainingSize)
+		return new(Builder).BuildStatus(input).CatchUp.EstimatedSeconds
+	}
+	for _, size := range []int64{2000, 3000, 4000} {
+		require.Zero(t, estimateSeconds(size), "size=%d", size)
+	}
+	require.InDelta(t, 39, estimateSeconds(3900), 1e-9)
 }

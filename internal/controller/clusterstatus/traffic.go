@@ -47,17 +47,14 @@ func ComputePercentile(buckets []*controlpb.LatencyBucket, percent int64) time.D
 	return 0
 }
 
-// addCatchUpEstimate extrapolates the net decrease of the remaining bytes, or the copy rate until that is known.
+// addCatchUpEstimate extrapolates the net decrease of the remaining bytes. The copy rate is no substitute while they increase.
 func (in *Input) addCatchUpEstimate(result *twinkvv1.CatchUpStatus) {
 	if result.RemainingBytes == 0 {
 		return
 	}
 	rate, isKnown := in.Backlog.ComputeNetRate()
-	if !isKnown {
-		rate = result.BytesPerSecond
-	}
 	result.Outpaced = in.Backlog.IsOutpaced()
-	if rate >= 1 && !result.Outpaced {
+	if isKnown && rate >= 1 && !result.Outpaced {
 		result.EstimatedSeconds = min(float64(result.RemainingBytes)/rate, controlpb.MaxSettingsDuration.Seconds())
 		remaining := time.Duration(result.EstimatedSeconds * float64(time.Second))
 		result.EstimatedFinish = timestamppb.New(in.WallTime.Add(remaining))
