@@ -133,20 +133,17 @@ func formatAction(command *cobra.Command, action nextstep.Action, arguments ...s
 // formatStep uses a shell variable for each operand that only the operator knows.
 func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportPath string) nextStep {
 	encryption := listChangedFlags(command, func(name string) bool { return name == cmdutil.EncryptFlag })
+	operands := step.ListOperands(clusterName)
 	switch step.Action {
 	case nextstep.Export:
 		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
-			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > dropped-%d.jsonl`, formatAction(command, step.Action, encryption...), step.Missing.Generation-1)}
+			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > %s`, formatAction(command, step.Action, encryption...), step.GetExportName())}
 	case nextstep.ExportRemoved:
-		return nextStep{step.Description, formatAction(command, step.Action, append(encryption, "--generation", fmt.Sprint(step.Missing.Generation))...)}
+		return nextStep{step.Description, formatAction(command, step.Action, append(encryption, operands...)...)}
 	case nextstep.Apply:
-		return addDecryption(command, formatApplyStep(command, step, exportPath), strings.HasSuffix(step.Missing.UnappliedRemovalPath, agefile.Suffix))
+		return addDecryption(command, formatApplyStep(command, step, operands, exportPath), strings.HasSuffix(step.Missing.UnappliedRemovalPath, agefile.Suffix))
 	case nextstep.AcceptLoss:
-		arguments := []string{"--recovery", step.Missing.Id, "--confirm-data-loss", clusterName}
-		if step.Missing.UnappliedRemovalPath != "" { // The step has no alternative that can apply them.
-			step.Description, arguments = step.Description+", and that of the removed writes", append(arguments, "--discard-removed-writes")
-		}
-		return nextStep{step.Description + "; first set REASON to the text for the audit log", formatAction(command, step.Action, arguments...) + ` --reason "${REASON:?}"`}
+		return nextStep{step.Description + "; first set REASON to the text for the audit log", formatAction(command, step.Action, operands...) + ` --reason "${REASON:?}"`}
 	default:
 		return nextStep{step.Description, formatAction(command, step.Action)}
 	}
@@ -161,11 +158,7 @@ func addDecryption(command *cobra.Command, step nextStep, isEncrypted bool) next
 	return step
 }
 
-func formatApplyStep(command *cobra.Command, step nextstep.Step, exportPath string) nextStep {
-	var paths []string
-	if path := step.Missing.UnappliedRemovalPath; path != "" {
-		paths = append(paths, path)
-	}
+func formatApplyStep(command *cobra.Command, step nextstep.Step, paths []string, exportPath string) nextStep {
 	switch {
 	case !step.Missing.HasUnappliedExport:
 	case exportPath != "":

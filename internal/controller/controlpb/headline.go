@@ -88,7 +88,8 @@ func FormatCount[Count uint32 | uint64](count Count, noun string) string {
 func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 	if status.Fenced {
 		return fmt.Sprintf("Generation %d is fenced", status.Generation),
-			nextstep.FormatAdvice(nextstep.ListSteps(status)) + " If the promotion has finished, ask a node of the new primary site."
+			nextstep.FormatAdvice(status.ClusterName, nextstep.ListSteps(status)) +
+				" Then run `twinkv dr promote`, with the flags that the dry run prints. If the promotion has finished, ask a node of the new primary site."
 	}
 	if status.SwitchoverRunning {
 		return "The mode is unknown: no controller leader answers during a switchover", fmt.Sprintf(
@@ -113,15 +114,16 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 	}
 	return fmt.Sprintf("The mode is unknown: %s does not answer %s", status.PrimarySite, status.Source), fmt.Sprintf(
 		"If only the link is down, %[1]s may be acknowledging writes that %[2]s lacks. "+
-			"If %[1]s is lost, fence it and promote %[2]s: see docs/operating/runbook-primary-loss.md.",
-		status.PrimarySite, status.SecondarySite)
+			"If %[1]s is lost and no client can reach it, fence it and promote %[2]s: `twinkv dr fence --confirm-primary-fenced %[3]s --no-evidence`. "+
+			"For the evidence that can replace the last flag, see docs/operating/runbook-primary-loss.md.",
+		status.PrimarySite, status.SecondarySite, status.ClusterName)
 }
 
 // assessCurrentStatus returns the gravest finding. The mode alone proves nothing: sync says where writes went
 // when they were acknowledged, and not that those disks still exist.
 func assessCurrentStatus(status *twinkvv1.Status) (severity, headline, advice string) {
 	advice = chooseAdvice(status)
-	recoveryAdvice := nextstep.FormatAdvice(nextstep.ListSteps(status))
+	recoveryAdvice := nextstep.FormatAdvice(status.ClusterName, nextstep.ListSteps(status))
 	switch {
 	case status.AsyncBlocked:
 		// A shard that changes its leader meanwhile is unavailable too, but needs no recovery of its majority.
@@ -235,7 +237,7 @@ func chooseAdvice(status *twinkvv1.Status) string {
 		return fmt.Sprintf("An operator has fenced this generation. Ask a node of %s.", status.SecondarySite)
 	case status.AsyncBlocked:
 		return fmt.Sprintf("The cluster will not switch to async by itself. Restore the link and the nodes of %[1]s, "+
-			"or make sure that nobody promotes %[1]s and run `twinkv dr force-async`.", status.SecondarySite)
+			"or make sure that nobody promotes %[1]s and run `twinkv dr force-async --confirm-no-promotion %[2]s`.", status.SecondarySite, status.ClusterName)
 	case !status.Link.GetUp():
 		return fmt.Sprintf("Check the link and the nodes of %s.", status.SecondarySite)
 	case slices.ContainsFunc(status.Nodes, hasFullDisk):

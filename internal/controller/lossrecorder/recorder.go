@@ -232,7 +232,8 @@ func (r *Recorder) AcceptLoss(request *twinkvv1.AcceptLossRequest, actor string)
 func (r *Recorder) CheckPurge(request *twinkvv1.CheckPurgeRequest, buildStatus func() *twinkvv1.Status) error {
 	err := r.ObserveLosses().CheckPurge(request)
 	if open, isOpen := errors.AsType[*losses.OpenError](err); isOpen {
-		return status.Errorf(codes.FailedPrecondition, "%v. %s", err, nextstep.FormatAdvice(nextstep.ListStepsFor(buildStatus(), open.Missing)))
+		current := buildStatus()
+		return status.Errorf(codes.FailedPrecondition, "%v. %s", err, nextstep.FormatAdvice(current.ClusterName, nextstep.ListStepsFor(current, open.Missing)))
 	} else if err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}

@@ -3,6 +3,7 @@
 package nextstep
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -62,13 +63,19 @@ func ListSteps(status *twinkvv1.Status) []Step {
 // ListStepsFor is ListSteps for one open element of status.MissingWrites.
 func ListStepsFor(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) []Step {
 	steps, serviceSteps := listRestoringSteps(status, missing), listServiceSteps(status)
+	makeAcceptance := func(description string) Step {
+		if missing.UnappliedRemovalPath != "" {
+			description += ", and that of the removed writes"
+		}
+		return Step{AcceptLoss, description, missing}
+	}
 	switch {
 	case len(steps) == 0 && missing.OpenConflictCount > 0:
 		return append(serviceSteps, Step{ListConflicts, "decide each open conflict", missing})
 	case len(steps) == 0 && missing.GetConflictCount() > 0:
-		return append(serviceSteps, Step{AcceptLoss, "if no further export or apply can put the listed transactions back, accept their loss", missing})
+		return append(serviceSteps, makeAcceptance("if no further export or apply can put the listed transactions back, accept their loss"))
 	case len(steps) == 0:
-		return append(serviceSteps, Step{AcceptLoss, "once the application has accounted for the writes that " + missing.Id + " may have dropped, accept their loss", missing})
+		return append(serviceSteps, makeAcceptance("once the application has accounted for the writes that "+missing.Id+" may have dropped, accept their loss"))
 	case slices.ContainsFunc(steps, func(step Step) bool { return step.Action == Apply }): // Nothing is gained by postponing it.
 		return steps
 	}
@@ -76,7 +83,7 @@ func ListStepsFor(status *twinkvv1.Status, missing *twinkvv1.MissingWrites) []St
 		step.Description = "if those disks are not available yet, " + step.Description
 		steps = append(steps, step)
 	}
-	return append(steps, Step{AcceptLoss, "if no further disk is readable, accept the loss", missing})
+	return append(steps, makeAcceptance("if no further disk is readable, accept the loss"))
 }
 
 // listRestoringSteps returns the commands that can still put writes of missing back.
@@ -110,11 +117,44 @@ func listServiceSteps(status *twinkvv1.Status) []Step {
 	}
 }
 
-// FormatAdvice returns one sentence for each of steps, with its command in backticks.
-func FormatAdvice(steps []Step) string {
+// ListOperands returns the arguments of the command that follow from the status of the cluster clusterName.
+func (s Step) ListOperands(clusterName string) []string {
+	switch {
+	case s.Action == ExportRemoved:
+		return []string{"--generation", fmt.Sprint(s.Missing.Generation)}
+	case s.Action == Apply && s.Missing.UnappliedRemovalPath != "":
+		return []string{s.Missing.UnappliedRemovalPath}
+	case s.Action == AcceptLoss && s.Missing.UnappliedRemovalPath != "": // The step has no alternative that can apply them.
+		return []string{"--recovery", s.Missing.Id, "--confirm-data-loss", clusterName, "--discard-removed-writes"}
+	case s.Action == AcceptLoss:
+		return []string{"--recovery", s.Missing.Id, "--confirm-data-loss", clusterName}
+	default:
+		return nil
+	}
+}
+
+// GetExportName returns the name of the file for the output of an Export.
+func (s Step) GetExportName() string { return fmt.Sprintf("dropped-%d.jsonl", s.Missing.Generation-1) }
+
+// formatCommand has a placeholder in upper case for each operand that only the operator knows.
+func (s Step) formatCommand(clusterName string) string {
+	words := append([]string{"twinkv", string(s.Action)}, s.ListOperands(clusterName)...)
+	switch {
+	case s.Action == Export:
+		words = append(words, "OLD_DATA_DIRECTORY...", ">", s.GetExportName())
+	case s.Action == Apply && s.Missing.HasUnappliedExport:
+		words = append(words, "DROPPED_FILE")
+	case s.Action == AcceptLoss:
+		words = append(words, "--reason", "TEXT")
+	}
+	return strings.Join(words, " ")
+}
+
+// FormatAdvice returns one sentence for each of steps, with its command for the cluster clusterName in backticks.
+func FormatAdvice(clusterName string, steps []Step) string {
 	sentences := make([]string, len(steps))
 	for index, step := range steps {
-		sentence := step.Description + ": `twinkv " + string(step.Action) + "`."
+		sentence := step.Description + ": `" + step.formatCommand(clusterName) + "`."
 		if index > 0 {
 			sentence = "or " + sentence
 		}

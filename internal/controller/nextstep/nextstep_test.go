@@ -22,7 +22,7 @@ func makeStatus(generation uint32, state losses.State, hasUnappliedExport bool) 
 func TestOpenConflictsAreListedInsteadOfAccepted(t *testing.T) {
 	status := makeStatus(2, losses.StateInConflict, false)
 	status.MissingWrites[0].OpenConflictCount, status.Settings, status.AwaitingRejoin = 1, nil, false
-	require.Equal(t, "Decide each open conflict: `twinkv dr conflicts list`.", FormatAdvice(ListSteps(status)))
+	require.Equal(t, "Decide each open conflict: `twinkv dr conflicts list`.", FormatAdvice("dev", ListSteps(status)))
 }
 
 func TestStepOrder(t *testing.T) {
@@ -54,6 +54,15 @@ func TestStepOrder(t *testing.T) {
 func TestAdviceNamesExportOfRemovedWrites(t *testing.T) {
 	status := makeStatus(2, losses.StateExported, false)
 	status.MissingWrites[0].UnappliedRemovalPath = "removed.jsonl"
-	require.Equal(t, "Apply the exported writes: `twinkv dr reconcile apply`. "+
-		"Or if the file of the removed writes is lost, first export them again: `twinkv dr reconcile removed`.", FormatAdvice(ListSteps(status)))
+	require.Equal(t, "Apply the exported writes: `twinkv dr reconcile apply removed.jsonl`. "+
+		"Or if the file of the removed writes is lost, first export them again: `twinkv dr reconcile removed --generation 2`.", FormatAdvice("dev", ListSteps(status)))
+}
+
+func TestAdviceHasOperands(t *testing.T) {
+	status := makeStatus(2, losses.StateNotExported, false)
+	status.MissingWrites[0].Id = "promotion-2"
+	advice := FormatAdvice("dev", ListSteps(status))
+	require.Contains(t, advice, "`twinkv dr reconcile OLD_DATA_DIRECTORY... > dropped-1.jsonl`")
+	require.Contains(t, advice, "`twinkv dr accept-loss --recovery promotion-2 --confirm-data-loss dev --reason TEXT`")
+	require.Contains(t, FormatAdvice("dev", ListSteps(makeStatus(2, losses.StateExported, true))), "`twinkv dr reconcile apply DROPPED_FILE`")
 }

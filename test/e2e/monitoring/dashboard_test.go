@@ -110,7 +110,7 @@ func TestDashboardFollowsTheCluster(t *testing.T) {
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east"))
 	waitForStatus("west-1", func(status *twinkvv1.Status) bool { return strings.Contains(status.Advice, "fence it") })
 	waitForPageText(f.Context, t, secondaryURL, "<dt>State ID</dt><dd>unknown</dd>", "west (secondary)", "unknown: 64",
-		"east-1 · unreachable", "2 of 2 storage nodes reachable from here")
+		"east-1 · unreachable", "2 of 2 storage nodes reachable from here", "<code>twinkv dr fence --confirm-primary-fenced dev --no-evidence</code>")
 }
 
 func TestShardMapIsServedWithTLS(t *testing.T) {

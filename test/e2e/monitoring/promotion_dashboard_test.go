@@ -16,7 +16,7 @@ func TestDashboardAroundPromotion(t *testing.T) {
 	url := "http://" + f.FindServer("west-1").HTTPAddress
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced=dev", "--no-evidence")
-	document := waitForPageText(f.Context, t, url, "Generation 1 is fenced", "west (secondary)<small>health unknown")
+	document := waitForPageText(f.Context, t, url, "Generation 1 is fenced", "west (secondary)<small>health unknown", "<code>twinkv dr promote</code>")
 	require.NotContains(t, document, "west-2 · unreachable")
 
 	f.RunCommand("dr", "promote")

@@ -125,9 +125,9 @@ func TestPrimaryLossFromFenceToFailback(t *testing.T) {
 			f.waitForAdvice("^Generation 1 is fenced$", "dr promote --dry-run")
 			require.Contains(t, f.runSection("2. Preview the promotion"), "possible-data-loss")
 			promoteSecondary(f)
-			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile")
+			f.waitForAdvice("Acknowledged writes may be missing$", `dr reconcile OLD_DATA_DIRECTORY\.\.\. > dropped-1\.jsonl`)
 			f.runSection("4. Export the dropped writes")
-			f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile apply")
+			f.waitForAdvice("Acknowledged writes may be missing$", `dr reconcile apply (\S+\.jsonl )?DROPPED_FILE`)
 			if name == "plain" {
 				require.Regexp(t, `Conflicts: +0`, f.runSection("5. Apply the export"))
 			} else {
@@ -155,15 +155,15 @@ func TestPrimaryLossWithoutDisks(t *testing.T) {
 	f := losePrimaryWithUnevenLag(t)
 	f.runSection("1. Fence the primary site", "EVIDENCE=--no-evidence")
 	f.runSection("Consistent")
-	f.waitForAdvice("Acknowledged writes may be missing$", "dr reconcile")
+	f.waitForAdvice("Acknowledged writes may be missing$", `dr reconcile OLD_DATA_DIRECTORY\.\.\. > dropped-1\.jsonl`)
 	f.RequireRefusal(1, "the removed writes are not applied", "dr", "accept-loss", "--confirm-data-loss", "dev", "--reason", "no disk has survived")
 	require.Regexp(t, `(?s)Transactions applied: +[1-9].*Conflicts: +0`, f.runSection("If no disk survives", "REMOVED_FILE=$(echo twinkv-removed-*.jsonl)"))
 	f.runSection("Accept the loss")
 	require.True(t, f.WaitForMissingWrites("accepted").MissingWrites[0].RemovalApplied)
 }
 
-// waitForAdvice waits for a headline that matches headlinePattern, with an advice whose first command is expectedCommand.
-func (f *fixture) waitForAdvice(headlinePattern, expectedCommand string) {
+// waitForAdvice waits for a headline that matches headlinePattern, with an advice whose whole first command matches commandPattern.
+func (f *fixture) waitForAdvice(headlinePattern, commandPattern string) {
 	f.T.Helper()
 	require.Eventually(f.T, func() bool {
 		status, err := f.Cluster.GetStatus(f.Context, "west-1")
@@ -172,8 +172,8 @@ func (f *fixture) waitForAdvice(headlinePattern, expectedCommand string) {
 		}
 		_, rest, _ := strings.Cut(status.Advice, "`twinkv ")
 		command, _, _ := strings.Cut(rest, "`")
-		return regexp.MustCompile(headlinePattern).MatchString(status.Headline) && command == expectedCommand
-	}, time.Minute, 100*time.Millisecond, "headlinePattern=%q, expectedCommand=%q", headlinePattern, expectedCommand)
+		return regexp.MustCompile(headlinePattern).MatchString(status.Headline) && regexp.MustCompile("^"+commandPattern+"$").MatchString(command)
+	}, time.Minute, 100*time.Millisecond, "headlinePattern=%q, commandPattern=%q", headlinePattern, commandPattern)
 }
 
 func isServingAllShards(status *twinkvv1.Status) bool {
