@@ -1446,7 +1446,7 @@ type NodeStatus struct {
 	Role string `protobuf:"bytes,5,opt,name=role,proto3" json:"role,omitempty"`
 	// One of active, draining and removed.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
-	// One of up, down, joining, disk-stalled, network-stalled, one-way and unknown.
+	// One of up, down, joining, stopping, disk-stalled, disk-full, network-stalled, one-way and unknown.
 	Health string `protobuf:"bytes,7,opt,name=health,proto3" json:"health,omitempty"`
 	// For a controller, one of leader, voter, learner and none.
 	ControllerRole string `protobuf:"bytes,8,opt,name=controller_role,json=controllerRole,proto3" json:"controller_role,omitempty"`
@@ -1676,11 +1676,12 @@ func (x *NodeStatus) GetHasQuarantinedStore() bool {
 
 // ModeChange is the activation of one state.
 type ModeChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
-	StateId       uint64                 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	Mode          string                 `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
-	Cause         string                 `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	StateId uint64                 `protobuf:"varint,2,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	// It is unknown, with state_id zero, for a period before a promotion in which the fenced site may have changed it.
+	Mode          string `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	Cause         string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

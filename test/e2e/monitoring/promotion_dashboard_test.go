@@ -33,3 +33,8 @@ func TestDashboardShowsUnmeasuredRoundTripAsUnknown(t *testing.T) {
 	status := &twinkvv1.Status{Severity: "ok", Link: &twinkvv1.LinkStatus{Up: true, State: "up"}}
 	requirePageText(t, serveDashboard(t, status, &twinkvv1.Usage{}), "round trip unknown")
 }
+
+func TestDashboardShowsLossAsUnknownWhileStatusIsStale(t *testing.T) {
+	status := &twinkvv1.Status{Stale: true, Severity: "unknown", Promotion: &twinkvv1.PromotionStatus{Verdict: "possible-data-loss"}}
+	requirePageText(t, serveDashboard(t, status, &twinkvv1.Usage{}), `data-tone="unknown"><h3>Promotion`, "unknown whether that loss is settled")
+}

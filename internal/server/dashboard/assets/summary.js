@@ -51,11 +51,13 @@ function renderPromotion({ promotion, stale, missing_writes: recoveries }) {
   findElement("promotion").hidden = !promotion;
   if (!promotion) return;
   const mayHaveLostWrites = promotion.verdict !== "no-data-loss";
-  const isClosed = !stale && recoveries.length > 0 && !recoveries.some((missing) => missing.open);
-  findElement("promotion").dataset.tone = mayHaveLostWrites && !isClosed ? "bad" : "unknown";
+  // A stale status lists no recovery, so it cannot tell an open loss from a settled one.
+  const isOpen = !stale && (recoveries.length === 0 || recoveries.some((missing) => missing.open));
+  findElement("promotion").dataset.tone = mayHaveLostWrites && isOpen ? "bad" : "unknown";
+  const staleNote = stale ? " The status is stale, so it is unknown whether that loss is settled." : "";
   setChildren("promotion",
     createElement("h3", {}, `Promotion of ${formatTime(promotion.promoted_at)}: ${promotion.amended ? "amended to " : ""}${promotion.verdict}`),
-    ...(mayHaveLostWrites ? [createElement("p", {}, promotion.summary)] : []),
+    ...(mayHaveLostWrites ? [createElement("p", {}, promotion.summary + staleNote)] : []),
     createElement("small", {}, `Basis: ${promotion.basis}. The verdict covers no failure after that time.`));
 }
 
