@@ -183,6 +183,15 @@ func (t *Transaction) mayFollowDivergedDelete(write *command.ExportedWrite) bool
 }
 
 func (t *Transaction) checkAbsentKey(write *command.ExportedWrite) (command.Status, error) {
+	if status, err := t.checkRecordedDeletes(write); status != 0 || err != nil || !t.mayFollowDivergedDelete(write) {
+		return status, err
+	}
+	isReapplied, err := t.records.findReappliedAbsence(write.Key) // Otherwise a retained entry may have deleted the key.
+	return selectStatus(!isReapplied, command.StatusDiverged), err
+}
+
+// checkRecordedDeletes takes a write whose key has been absent since the promotion, at least for a time.
+func (t *Transaction) checkRecordedDeletes(write *command.ExportedWrite) (command.Status, error) {
 	byClient, err := t.findClientDelete(write)
 	if err != nil {
 		return 0, err
@@ -194,11 +203,9 @@ func (t *Transaction) checkAbsentKey(write *command.ExportedWrite) (command.Stat
 		return command.StatusConditionFailed, nil
 	case max(byClient, byExport) == EventUnknown:
 		return command.StatusDeletesUnknown, nil
-	case !t.mayFollowDivergedDelete(write):
+	default:
 		return 0, nil
 	}
-	isReapplied, err := t.records.findReappliedAbsence(write.Key) // Otherwise a retained entry may have deleted the key.
-	return selectStatus(!isReapplied, command.StatusDiverged), err
 }
 
 // findClientDelete takes a write whose key is absent. If its required value has expired, a client's transaction may rely

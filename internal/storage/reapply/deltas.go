@@ -36,8 +36,8 @@ func (t *Transaction) checkChangedCounter(write *command.ExportedWrite) (command
 		return command.StatusConditionFailed, nil
 	case len(t.header.Requests) > 0 && t.hasClientCommand() && !t.retries.IsComplete:
 		return command.StatusRejectionsUnknown, nil
-	case origin.Version > write.Version:
-		return t.checkAbsentKey(write)
+	case origin.Version > write.Version: // A client has created the counter, so a delta brings back nothing that a diverged entry has deleted.
+		return t.checkRecordedDeletes(write)
 	default:
 		return 0, nil
 	}

@@ -286,3 +286,18 @@ func TestDryRunPredictsAdditionsInDivergedShard(t *testing.T) {
 		require.Equal(t, []string{"4", "9"}, []string{readValue(s, "created0"), readValue(s, "balance0")})
 	})
 }
+
+func TestAdditionFollowsRetryThatCreatedItsCounter(t *testing.T) {
+	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+		var retried *sim.Operation
+		retainUncommittedCommand(s, s.NewWrite(0, command.Command{Writes: []command.Write{s.MakePut("state0", 0)}}), func() {
+			retried = s.CommitTransaction(s.MakeAddition("created0", 2))
+			s.CommitTransaction(s.MakeAddition("created0", 4))
+		})
+		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
+		s.ResumeWrites()
+		require.Equal(t, command.StatusApplied, s.RetryTransaction(retried).Status)
+		require.Empty(t, s.ApplyExport(file))
+		require.Equal(t, "6", readValue(s, "created0"))
+	})
+}
