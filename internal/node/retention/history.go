@@ -74,7 +74,8 @@ func (h *History) RestoreHolds(now env.Instant) {
 }
 
 // UpdateBound returns the epoch of the oldest snapshot whose history must stay. Short of disk space, it gives up the
-// holds first, and last what a promotion of the node's own site needs.
+// holds first. It keeps the history above the floor for as long as the node accepts puts: a consistent promotion needs that in
+// the secondary site, and an export needs it in the primary site, whose archive shrinks meanwhile.
 func (h *History) UpdateBound(c Conditions) base.Epoch {
 	required := h.secondaryEpoch
 	if c.IsInSecondarySite && c.SiteEpoch != 0 {
@@ -84,16 +85,14 @@ func (h *History) UpdateBound(c Conditions) base.Epoch {
 	switch shortRetention := min(c.Retention, computeLowSpaceRetention(c.Disk)); {
 	case c.Disk.Level >= space.LevelFull:
 		return c.CurrentEpoch + 1
-	case c.Disk.Level >= space.LevelLow && c.IsInSecondarySite:
-		return min(c.FindEpoch(shortRetention), required)
 	case c.Disk.Level >= space.LevelLow:
-		return c.FindEpoch(shortRetention)
+		return min(c.FindEpoch(shortRetention), required)
 	default:
 		return h.oldestRetained
 	}
 }
 
-// computeLowSpaceRetention reaches zero halfway to space.LevelFull, so that the history is gone before a put is refused.
+// computeLowSpaceRetention reaches zero halfway to space.LevelFull, so that the history below the floor is gone before a put is refused.
 func computeLowSpaceRetention(usage space.Usage) time.Duration {
 	usedShare := 2 * float64(usage.GetMissingSize()) / float64(max(usage.ReserveSize, 1))
 	return time.Duration(float64(lowSpaceRetention) * max(1-usedShare, 0))

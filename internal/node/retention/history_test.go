@@ -14,25 +14,28 @@ func TestHistoryYieldsToDiskSpace(t *testing.T) {
 	// An epoch lasts one second.
 	const currentEpoch, heldEpoch, secondaryEpoch = 10_000, 1_000, 2_000
 	cases := []struct {
-		freeSize                           int64
-		expectedPrimary, expectedSecondary base.Epoch
+		freeSize             int64
+		floorEpoch, expected base.Epoch
 	}{
-		{400, heldEpoch, heldEpoch},
-		{275, currentEpoch - 30, secondaryEpoch},
-		{250, currentEpoch, secondaryEpoch},
-		{199, currentEpoch + 1, currentEpoch + 1},
+		{400, secondaryEpoch, heldEpoch},
+		{275, secondaryEpoch, secondaryEpoch},
+		{275, base.MaxEpoch, currentEpoch - 30},
+		{250, secondaryEpoch, secondaryEpoch},
+		{250, base.MaxEpoch, currentEpoch},
+		{200, secondaryEpoch, secondaryEpoch},
+		{199, secondaryEpoch, currentEpoch + 1},
 	}
 	var history History
-	history.SetSecondaryEpoch(secondaryEpoch)
 	history.AddHold(0, 1, heldEpoch, time.Minute)
 	for _, c := range cases {
 		conditions := Conditions{
 			Retention: time.Hour, Disk: space.Usage{ReserveSize: 100}, CurrentEpoch: currentEpoch,
 			FindEpoch: func(retention time.Duration) base.Epoch { return currentEpoch - base.Epoch(retention.Seconds()) },
 		}
+		history.SetSecondaryEpoch(c.floorEpoch)
 		conditions.Disk.SetFreeSize(c.freeSize)
-		require.Equal(t, c.expectedPrimary, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
+		require.Equal(t, c.expected, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
 		conditions.IsInSecondarySite = true
-		require.Equal(t, c.expectedSecondary, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
+		require.Equal(t, c.expected, history.UpdateBound(conditions), "free_size=%d", c.freeSize)
 	}
 }

@@ -207,8 +207,11 @@ func MakeForgetfulOptions() sim.Options {
 
 // ExpireHistory makes the primary site of a cluster with MakeForgetfulOptions drop its history, which it keeps behind a cut
 // link for as long as it has disk space.
-func ExpireHistory(c *sim.Cluster) {
-	for _, level := range []space.Level{space.LevelLow, space.LevelNormal} {
+func ExpireHistory(c *sim.Cluster) { SetTemporaryDiskLevel(c, space.LevelFull) }
+
+// SetTemporaryDiskLevel keeps the disks of the primary site at temporaryLevel for 30 s, and waits as long afterwards.
+func SetTemporaryDiskLevel(c *sim.Cluster, temporaryLevel space.Level) {
+	for _, level := range []space.Level{temporaryLevel, space.LevelNormal} {
 		for _, p := range c.GetSiteNodes(c.GetTopology().PrimarySite) {
 			p.DiskUsage.Level = level
 		}
