@@ -121,6 +121,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One linear runbook, and commands that stop waiting](design/runbook-commands.md)
 - [The node's runtime](design/runtime.md)
 - [A shard without an intact replica](design/salvage.md)
+- [What a skipped entry affects](design/footprint.md)
 - [The second voter of a forced shard](design/second-voter.md)
 - [Never abandoning a shard's last copy](design/shard-coverage.md)
 - [Staying in sync through a real 3 s drop](design/short-link-drops.md)

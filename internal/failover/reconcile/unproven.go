@@ -7,6 +7,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/offline"
@@ -25,7 +26,9 @@ func truncateLogs(source offline.Source, lastIndexes map[base.ShardID]base.LogIn
 			if group == nil {
 				return errors.Join(errChosenLogMissing, err)
 			}
-			omitted = append(omitted, listUnprovenWrites(shard, group.GetEntries(lastIndex+1, group.GetLastID().Index, math.MaxInt))...)
+			table, _ := store.State.LoadTransactions(shard) // The first reading has reported the damage.
+			entries := group.GetEntries(group.GetFirstIndex(), group.GetLastID().Index, math.MaxInt)
+			omitted = append(omitted, listUnprovenWrites(shard, table, entries, lastIndex)...)
 		}
 		return nil
 	})
@@ -40,22 +43,94 @@ func truncateLogs(source offline.Source, lastIndexes map[base.ShardID]base.LogIn
 	return truncated, omitted, err
 }
 
-// listUnprovenWrites returns the transactions of clients among entries.
-func listUnprovenWrites(shard base.ShardID, entries []raft.Entry) (writes []*twinkvv1.UnprovenWrite) {
+// unprovenLister collects the result of listUnprovenWrites.
+type unprovenLister struct {
+	shard base.ShardID
+	// table is nil if it is unreadable.
+	table *transaction.Table
+	// intents has those of the prepares in the log, and isListed the attempts in writes.
+	intents  map[transaction.AttemptID]*transaction.Intent
+	isListed map[transaction.AttemptID]bool
+	writes   []*twinkvv1.UnprovenWrite
+}
+
+// listUnprovenWrites returns what the entries after lastIndex may have written for a client or an operator. table is that of
+// the applied state, or nil. A result has no writes if its entry does not name them.
+func listUnprovenWrites(shard base.ShardID, table *transaction.Table, entries []raft.Entry, lastIndex base.LogIndex) []*twinkvv1.UnprovenWrite {
+	l := unprovenLister{shard: shard, table: table, intents: map[transaction.AttemptID]*transaction.Intent{}, isListed: map[transaction.AttemptID]bool{}}
 	for _, entry := range entries {
+		isUnproven := entry.Index > lastIndex
+		if entry.Kind != raft.EntryNormal || !isUnproven && !command.HasSteps(entry.Data) {
+			continue
+		}
 		var decoded command.Command
-		if entry.Kind == raft.EntryNormal && command.DecodeCommand(entry.Data, &decoded) == nil && len(decoded.Writes) > 0 {
-			version := base.ComputeVersion(entry.Term, entry.Index)
-			writes = append(writes, &twinkvv1.UnprovenWrite{Shard: uint32(shard), Version: uint64(version), Transaction: encodeTransaction(&decoded)})
+		version, err := base.ComputeVersion(entry.Term, entry.Index), command.DecodeCommand(entry.Data, &decoded)
+		if err == nil && len(decoded.Steps) > 0 {
+			err = l.addSteps(decoded.Steps, version, isUnproven)
+		} else if err == nil {
+			l.addCommand(&decoded, version)
+		}
+		if err != nil && isUnproven {
+			l.addWrite(&command.Command{}, version)
 		}
 	}
-	return writes
+	return l.writes
+}
+
+func (l *unprovenLister) addWrite(decoded *command.Command, version base.Version) {
+	l.writes = append(l.writes, &twinkvv1.UnprovenWrite{Shard: uint32(l.shard), Version: uint64(version), Transaction: encodeTransaction(decoded)})
+}
+
+func (l *unprovenLister) addCommand(decoded *command.Command, version base.Version) {
+	isRepeatedByLeader := decoded.IsExpiration || decoded.RemovalStep != nil || decoded.Job != nil && decoded.Job.Operation == command.JobStep
+	if footprint := decoded.ComputeFootprint(); isRepeatedByLeader || len(footprint.WrittenKeys) == 0 && !footprint.IsUnbounded {
+		return
+	}
+	if exported := decoded.Reapplication; exported != nil {
+		for _, write := range exported.Writes {
+			if !write.IsCondition {
+				decoded.Writes = append(decoded.Writes, write.Write)
+			}
+		}
+		if len(exported.Requests) == 1 {
+			decoded.RequestID = exported.Requests[0].RequestID
+		}
+	}
+	l.addWrite(decoded, version)
+}
+
+// addSteps lists a part for its prepare or its commit. Without the commit, the protocol may abort the retained intent.
+func (l *unprovenLister) addSteps(data []byte, version base.Version, isUnproven bool) error {
+	steps, err := transaction.DecodeSteps(data, nil)
+	if err != nil {
+		return err
+	}
+	for _, step := range steps {
+		intent := l.intents[step.Attempt]
+		if step.Kind == transaction.StepPrepare && intent == nil {
+			if intent, err = transaction.NewIntent(step.Attempt, &step.Prepare); err != nil {
+				return err
+			}
+			intent.Version, l.intents[step.Attempt] = version, intent
+		} else if intent == nil && l.table != nil {
+			intent = l.table.FindIntent(step.Attempt)
+		}
+		switch footprint := step.ComputeFootprint(intent); {
+		case !isUnproven || l.isListed[step.Attempt]:
+		case len(footprint.WrittenKeys)+len(footprint.ReadKeys) > 0:
+			l.isListed[step.Attempt] = true
+			l.addWrite(&command.Command{RequestID: intent.RequestID, Conditions: intent.Conditions, Writes: intent.Writes}, intent.Version)
+		case intent == nil && l.table == nil && step.Outcome == transaction.OutcomeCommit:
+			l.addWrite(&command.Command{}, version)
+		}
+	}
+	return nil
 }
 
 func encodeTransaction(decoded *command.Command) *twinkvv1.Transaction {
-	transaction := &twinkvv1.Transaction{RequestId: decoded.RequestID}
+	encodedCommand := &twinkvv1.Transaction{RequestId: decoded.RequestID}
 	for _, condition := range decoded.Conditions {
-		transaction.Conditions = append(transaction.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: uint64(condition.Version)})
+		encodedCommand.Conditions = append(encodedCommand.Conditions, &twinkvv1.Condition{Key: condition.Key, Version: uint64(condition.Version)})
 	}
 	for _, write := range decoded.Writes {
 		encoded := &twinkvv1.Write{Key: write.Key, Value: write.Value, Delete: write.Delete}
@@ -65,7 +140,7 @@ func encodeTransaction(decoded *command.Command) *twinkvv1.Transaction {
 		if write.Expiry.IsSet() {
 			encoded.Ttl = write.Expiry.GetTTL().String()
 		}
-		transaction.Writes = append(transaction.Writes, encoded)
+		encodedCommand.Writes = append(encodedCommand.Writes, encoded)
 	}
-	return transaction
+	return encodedCommand
 }

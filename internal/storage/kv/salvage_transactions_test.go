@@ -92,3 +92,59 @@ func TestSalvageTakesNoKeyThatUnknownStepMayHaveWritten(t *testing.T) {
 		require.Equal(t, expected, patch.Loss.DescribeRanges())
 	}
 }
+
+// skipFirstEntry appends an entry with steps that needs the key "lost", and returns the number of entries before it.
+func (f *stepFixture) skipFirstEntry() (appliedCount int) {
+	f.writeKey("", "lost", "1")
+	appliedCount = len(f.log)
+	f.prepareWrites(makeDebit("lost", 1))
+	return appliedCount
+}
+
+func TestSalvageListsWritesAfterSkippedAbort(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "wallet", "10")
+	aborted := f.prepareWrites(makeJobWrite("a", "booked"))
+	appliedCount := f.skipFirstEntry()
+	f.applyStep(makeAbort(aborted))
+	f.applyData(command.AppendCommand(nil, &command.Command{Writes: []command.Write{makeJobWrite("a", "declined"), makeDebit("wallet", 10)}}))
+	withdrawal := command.AppendCommand(nil, &command.Command{RequestID: []byte("id"), Writes: []command.Write{makeDebit("wallet", 10), makeJobWrite("z", "paid")}})
+	require.Equal(t, command.StatusOutOfBounds, f.applyData(withdrawal).Status)
+	require.Subset(t, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), []string{unwrittenPrefix + `key "a"`, unwrittenPrefix + `key "wallet"`})
+	require.Equal(t, command.StatusPartlyReverted, f.applyData(withdrawal).Status)
+	require.Equal(t, []string{"10", ""}, []string{f.readText("wallet"), f.readText("z")})
+}
+
+func TestSalvageFailsRetryOfSkippedHome(t *testing.T) {
+	f := newStepFixture(t)
+	prepared := f.prepareRequest("prepared", makeCredit("a", 1))
+	appliedCount := f.skipFirstEntry()
+	f.applySteps(makeCommit(prepared), makeCommit(f.prepareRequest("skipped", makeCredit("b", 1))))
+	require.Equal(t, command.StatusRequestIDReused, f.writeKey("skipped", "c", "1").Status)
+	f.salvageShard(t, makeKeyDamage("lost"), appliedCount)
+	require.Empty(t, f.readText("c"))
+	f.applyStep(makeAbort(prepared)) // The other shards have forgotten their votes.
+	require.Equal(t, command.StatusPartlyReverted, f.prepareRequest("prepared", makeCredit("a", 1)).Result.Status)
+	require.Equal(t, command.StatusPartlyReverted, f.prepareRequest("skipped", makeCredit("b", 1)).Result.Status)
+}
+
+func TestSalvageListsJobAfterSkippedEntry(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "lost", "1")
+	debit, appliedCount := f.prepareWrites(makeDebit("lost", 1)), len(f.log)
+	f.applyStep(makeCommit(debit))
+	writer := f.beginJob(1)
+	f.stageParts(writer, f.makePart("a", "restored"))
+	require.Equal(t, command.StatusApplied, f.runJob(writer))
+	require.Contains(t, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), unwrittenPrefix+`key "a"`)
+	require.Empty(t, f.readText("a"))
+}
+
+func TestSalvageSkipsReapplicationAfterSkippedEntry(t *testing.T) {
+	f := newStepFixture(t)
+	aborted := f.prepareWrites(makeJobWrite("a", "booked"))
+	appliedCount := f.skipFirstEntry()
+	f.applyStep(makeAbort(aborted))
+	f.applyData(encodeReapplication(makeReapplication(1, "id", command.ReapplicationRules{})))
+	require.Contains(t, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), unwrittenPrefix+`key "a"`)
+}

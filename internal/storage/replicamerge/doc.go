@@ -5,6 +5,7 @@
 //
 // Guarantees:
 //   - A replayed command gets its true outcome, or all that it may have written becomes unknown.
+//   - An entry with steps may be skipped instead. No later entry is then evaluated on its command.Footprint.
 //   - A record that is unknown in the end is deleted. The Loss lists it, unless it is a tombstone.
 //   - A retry of a request with an unknown outcome or a lost key fails.
 //

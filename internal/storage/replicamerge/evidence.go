@@ -23,12 +23,12 @@ type commandEvidence struct {
 // findPerformedWrites returns what the command in entry has written, with the sums of its additions.
 func (m *Merger) findPerformedWrites(entry *raft.Entry, decoded *command.Command) (_ []command.Write, isProven bool, _ error) {
 	evidence := commandEvidence{decoded, base.ComputeVersion(entry.Term, entry.Index)}
-	writtenKeys, _ := listAccesses(decoded)
+	keys := listFootprintKeys(decoded.ComputeFootprint())
 	var slots recordloss.Loss
 	if len(decoded.RequestID) > 0 {
 		slots = m.shard.ListRequestSlots(decoded.RequestID)
 	}
-	ranges := recordloss.Merge(writtenKeys, listConditionKeys(decoded), slots)
+	ranges := recordloss.Merge(keys.written, keys.read, slots)
 	for _, source := range m.linked {
 		if m.getIndex(source) < entry.Index || m.hasReversal(entry.Index, m.getIndex(source)) {
 			continue

@@ -49,15 +49,8 @@ func (m *Merger) listJobInputs(entries []raft.Entry) (inputs recordloss.Loss, _ 
 	return inputs, nil
 }
 
-// partKeys are the keys in some parts of a job.
-type partKeys struct {
-	written, read recordloss.Loss
-	// isIncomplete is set if one of those parts is unknown.
-	isIncomplete bool
-}
-
 // addPart ignores a part that is malformed for kind, because that writes nothing.
-func (k *partKeys) addPart(kind command.JobKind, data []byte) {
+func (k *footprintKeys) addPart(kind command.JobKind, data []byte) {
 	var decoded command.Command
 	if kind != command.JobRewind {
 		_ = command.DecodeCommand(data, &decoded)
@@ -66,13 +59,14 @@ func (k *partKeys) addPart(kind command.JobKind, data []byte) {
 			decoded.Writes = append(decoded.Writes, part.Writes[index].Write)
 		}
 	}
-	written, _ := listAccesses(&decoded)
-	k.written, k.read = append(k.written, written...), append(k.read, listConditionKeys(&decoded)...)
+	if footprint := decoded.ComputeFootprint(); !footprint.IsUnbounded {
+		k.addFootprint(footprint)
+	}
 }
 
 // listStagedKeys returns the keys in the part of c, whose kind only an earlier entry tells.
 func listStagedKeys(c *command.JobCommand) recordloss.Loss {
-	var keys partKeys
+	var keys footprintKeys
 	for kind := command.JobRewind; kind < command.JobKindCount; kind++ {
 		keys.addPart(kind, c.Part)
 	}
@@ -80,7 +74,7 @@ func listStagedKeys(c *command.JobCommand) recordloss.Loss {
 }
 
 // listRemainingKeys covers the parts that job has yet to install.
-func (m *Merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
+func (m *Merger) listRemainingKeys(job *staging.Job) (keys footprintKeys, _ error) {
 	first := 0
 	if job.Phase == staging.PhaseInstalling {
 		first = job.Cursor
@@ -88,7 +82,7 @@ func (m *Merger) listRemainingKeys(job *staging.Job) (keys partKeys, _ error) {
 	for index := first; index < job.PartCount; index++ {
 		part, found, err := m.state.Get(m.shard.MakePartKey(job.ID, index), nil)
 		if err != nil && !errors.Is(err, engine.ErrCorrupt) {
-			return partKeys{}, err
+			return footprintKeys{}, err
 		}
 		keys.addPart(job.Kind, part)
 		keys.isIncomplete = keys.isIncomplete || !found

@@ -42,9 +42,12 @@ type Merger struct {
 	mayExpire map[string]bool
 	// undecidedRequests fail the retries of the commands with an unknown outcome.
 	undecidedRequests []command.RequestRecord
+	isUndecided       map[requestIdentity]bool
 	// omissions has recordloss.UndoRange and the recordloss.KindUnwritten ranges of the Loss.
 	omissions recordloss.Loss
-	steps     stepReplay
+	skipped   skippedFootprint
+	// unappliedIntents has those of the prepares that were not applied.
+	unappliedIntents map[transaction.AttemptID]*transaction.Intent
 }
 
 // Estimate returns the Loss that Merge would find after a plan that is proposed now. It uses up shard, whose engine is state.
@@ -105,7 +108,8 @@ func (m *Merger) mergeSources(sources []*Source, pending []raft.Entry) error {
 		}
 	}
 	slices.SortStableFunc(m.linked, func(a, b *Source) int { return cmp.Compare(m.getIndex(a), m.getIndex(b)) })
-	m.mayExpire, m.steps.keysByAttempt = map[string]bool{}, map[transaction.AttemptID]partKeys{}
+	m.mayExpire, m.isUndecided = map[string]bool{}, map[requestIdentity]bool{}
+	m.unappliedIntents = map[transaction.AttemptID]*transaction.Intent{}
 	m.shard.AdoptRecord(m.linked[0].Record)
 	m.state.unknown = m.listPossibleRecords()
 	entries := slices.Concat(m.linked[0].Entries[:applied.Index-m.getIndex(m.linked[0])], pending)
@@ -138,6 +142,7 @@ func (m *Merger) mergeSources(sources []*Source, pending []raft.Entry) error {
 	}
 	// The target has the results of the entries so far.
 	m.state.written, m.undecidedRequests = nil, nil
+	clear(m.isUndecided)
 	if err := m.replayEntries(pending); err != nil {
 		return err
 	}

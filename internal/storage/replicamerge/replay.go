@@ -15,47 +15,6 @@ import (
 	"github.com/puvela/twinkv/internal/storage/staging"
 )
 
-// listAccesses returns the keys that a command may write, and the request IDs that it may record.
-func listAccesses(decoded *command.Command) (writtenKeys recordloss.Loss, requestIDs [][]byte) {
-	addKey := func(key []byte) {
-		writtenKeys = append(writtenKeys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, key)))
-	}
-	for _, write := range decoded.Writes {
-		addKey(write.Key)
-	}
-	for _, due := range decoded.DueKeys {
-		addKey(due.Key)
-	}
-	if len(decoded.RequestID) > 0 {
-		requestIDs = append(requestIDs, decoded.RequestID)
-	}
-	records := decoded.Imports
-	if decoded.Reapplication != nil && !decoded.Reapplication.IsDryRun {
-		records = decoded.Reapplication.Requests
-		for _, write := range decoded.Reapplication.Writes {
-			if !write.IsCondition || write.IsAbsent {
-				addKey(write.Key)
-			}
-		}
-	}
-	for _, record := range records {
-		requestIDs = append(requestIDs, record.RequestID)
-	}
-	return writtenKeys, requestIDs
-}
-
-func listConditionKeys(decoded *command.Command) (keys recordloss.Loss) {
-	for _, condition := range decoded.Conditions {
-		keys = append(keys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, condition.Key)))
-	}
-	for index := 0; decoded.Reapplication != nil && index < len(decoded.Reapplication.Writes); index++ {
-		if write := &decoded.Reapplication.Writes[index]; write.IsCondition {
-			keys = append(keys, recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, write.Key)))
-		}
-	}
-	return keys
-}
-
 // listInputs returns the existing records that entries may read. An omission would only enlarge the loss.
 func (m *Merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 	inputs := append(m.shard.ListRequestSlots(nil), recordloss.MakePrefixRange(recordloss.MakeRequestKey(schema.ReapplicationPeriod, nil)))
@@ -70,12 +29,13 @@ func (m *Merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 		if err := command.DecodeCommand(entries[index].Data, &decoded); err != nil {
 			return nil, err
 		}
-		writtenKeys, requestIDs := listAccesses(&decoded)
+		footprint := decoded.ComputeFootprint()
+		keys := listFootprintKeys(footprint)
 		stepInputs, err := m.listStepInputs(&decoded)
 		if err != nil {
 			return nil, err
 		}
-		inputs = append(append(inputs, listConditionKeys(&decoded)...), stepInputs...)
+		inputs = append(append(inputs, keys.read...), stepInputs...)
 		if decoded.Job != nil {
 			inputs = append(inputs, listStagedKeys(decoded.Job)...)
 		}
@@ -83,9 +43,10 @@ func (m *Merger) listInputs(entries []raft.Entry) (recordloss.Loss, error) {
 			inputs = append(inputs, listWorkItem(decoded.Reapplication))
 		}
 		if decoded.Reapplication != nil || decoded.IsExpiration || decoded.CountAdditions() > 0 {
-			inputs = append(inputs, writtenKeys...)
+			inputs = append(inputs, keys.written...)
 		}
-		if len(requestIDs) > 0 || decoded.Reapplication != nil { // One window of request IDs is cheaper to read than six ranges for each entry.
+		// One window of request IDs is cheaper to read than six ranges for each entry.
+		if len(footprint.RecordedRequestIDs)+len(footprint.OtherRequestIDs) > 0 || decoded.Reapplication != nil {
 			inputs = append(inputs, recordloss.AllRequests...)
 		}
 	}
@@ -144,7 +105,7 @@ func (m *Merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		m.skipRemovalStep(entry, decoded.RemovalStep, isPending)
 		return false, nil
 	}
-	if isSkipped, err := m.skipDependentCommand(&decoded); isSkipped || err != nil {
+	if isSkipped, err := m.skipDependentCommand(entry, &decoded); isSkipped || err != nil {
 		return false, err
 	}
 	m.state.needsTombstones = decoded.Reapplication != nil
@@ -163,7 +124,7 @@ func (m *Merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 		return false, m.abandonJob(job, isPending)
 	}
 	if len(decoded.Steps) > 0 {
-		return false, m.resolveRefusedSteps(&decoded, isPending)
+		return false, m.resolveRefusedSteps(entry, &decoded, isPending)
 	}
 	return false, m.resolveRefusedCommand(entry, &decoded)
 }
@@ -171,7 +132,8 @@ func (m *Merger) replayEntry(entry *raft.Entry) (isApplied bool, err error) {
 // resolveRefusedCommand performs the writes that a later replica proves, and makes all other outputs unknown.
 func (m *Merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Command) error {
 	m.state.lacksTombstones = true
-	outputs, requestIDs := listAccesses(decoded)
+	footprint := decoded.ComputeFootprint()
+	outputs := appendKeyRanges(nil, footprint.WrittenKeys)
 	if len(decoded.Writes) > 0 {
 		writes, isProven, err := m.findPerformedWrites(entry, decoded)
 		if err != nil {
@@ -193,14 +155,11 @@ func (m *Merger) resolveRefusedCommand(entry *raft.Entry, decoded *command.Comma
 			}
 		}
 	}
-	for _, requestID := range requestIDs {
+	for _, requestID := range footprint.RecordedRequestIDs {
 		slot := recordloss.MakeSingleKeyRange(m.shard.MakeFirstSlotKey(requestID))
 		outputs = append(outputs, slot)
 		if len(decoded.RequestID) > 0 {
-			m.undecidedRequests = append(m.undecidedRequests, command.RequestRecord{
-				RequestID: requestID, Fingerprint: command.ComputeFingerprint(entry.Data), Scope: command.Scope{{Presence: command.PresenceUnknown}},
-				Result: command.Result{Status: command.StatusApplied, Version: base.ComputeVersion(entry.Term, entry.Index)},
-			})
+			m.failRetries(entry, requestID, command.ComputeFingerprint(entry.Data))
 		}
 	}
 	if decoded.Reapplication != nil || decoded.IsSupersededRange() || decoded.IsLaterRewind() {

@@ -44,11 +44,8 @@ func (s *Source) isAboutToLoseHistory(shard Shard) bool {
 		if entry.Kind != raft.EntryNormal || command.DecodeCommand(entry.Data, &decoded) != nil {
 			return false
 		}
-		writtenKeys, _ := listAccesses(&decoded)
-		if len(decoded.Steps) > 0 {
-			writtenKeys = recordloss.AllUserKeys
-		}
-		return len(recordloss.Merge(writtenKeys).Intersect(s.unusable)) > 0
+		keys := listFootprintKeys(decoded.ComputeFootprint())
+		return len(recordloss.Merge(keys.listPossibleWrites()).Intersect(s.unusable)) > 0
 	})
 }
 

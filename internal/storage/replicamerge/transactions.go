@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -13,26 +14,20 @@ import (
 
 // A salvage replays the steps of transactions across shards like other commands. If an entry with steps lacks an input:
 //
-//   - Unless the target has applied it, it is skipped, and so is each later entry that depends on it. The keys and the intents
-//     stay, and the protocol ends those attempts. A lost replica may have acknowledged the entry, so the Loss lists its keys
-//     as unwritten.
+//   - Unless the target has applied it, it is skipped (skipped_entries.go). The intents stay, and the protocol ends those attempts.
 //   - Otherwise its outputs are unknown, until a later replica supplies them.
 
 var transactionRecords = recordloss.Loss{
 	recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindInternal, []byte{byte(schema.NamespaceTransaction)})),
 }
 
-// stepReplay is the state of a Merger for entries with steps.
-type stepReplay struct {
-	// keysByAttempt has the keys of the prepares that were not applied.
-	keysByAttempt map[transaction.AttemptID]partKeys
-	// skippedKeys are those of the skipped entries.
-	skippedKeys recordloss.Loss
-}
-
-func listPartKeys(part []byte) (keys partKeys) {
-	keys.addPart(command.JobReapplication, part) // Both are encoded commands.
-	return keys
+// stepEntry describes an entry with steps. Its lists are parallel.
+type stepEntry struct {
+	steps []transaction.Step
+	// intents has nil for a step whose intent is absent, unknown or not needed.
+	intents    []*transaction.Intent
+	footprints []command.Footprint
+	keys       footprintKeys
 }
 
 // listStepInputs returns the records that the steps in decoded may read. It needs the records of the intents.
@@ -40,89 +35,75 @@ func (m *Merger) listStepInputs(decoded *command.Command) (recordloss.Loss, erro
 	if len(decoded.Steps) == 0 {
 		return nil, nil
 	}
-	keys, err := m.listStepKeys(decoded)
-	return slices.Concat(transactionRecords, recordloss.AllRequests, keys.written, keys.read), err
+	described, err := m.describeSteps(decoded)
+	return slices.Concat(transactionRecords, recordloss.AllRequests, described.keys.written, described.keys.read), err
 }
 
-// listStepKeys returns the keys of the parts that decoded prepares or commits.
-func (m *Merger) listStepKeys(decoded *command.Command) (keys partKeys, _ error) {
-	steps, err := transaction.DecodeSteps(decoded.Steps, nil)
-	for index := 0; err == nil && index < len(steps); index++ {
-		var next partKeys
-		if step := &steps[index]; step.Kind == transaction.StepPrepare {
-			next = listPartKeys(step.Prepare.Part)
-		} else if step.Outcome == transaction.OutcomeCommit {
-			next, err = m.listIntentKeys(step.Attempt)
+func (m *Merger) describeSteps(decoded *command.Command) (described stepEntry, err error) {
+	if described.steps, err = transaction.DecodeSteps(decoded.Steps, nil); err != nil {
+		return stepEntry{}, err
+	}
+	for index := range described.steps {
+		step := &described.steps[index]
+		intent, err := m.findIntent(step)
+		if errors.Is(err, engine.ErrCorrupt) {
+			described.keys.unlocked = append(described.keys.unlocked, recordloss.AllUserKeys...)
+			described.keys.isIncomplete = described.keys.isIncomplete || step.Outcome == transaction.OutcomeCommit
+		} else if err != nil {
+			return stepEntry{}, err
 		}
-		keys.written, keys.read = append(keys.written, next.written...), append(keys.read, next.read...)
-		keys.isIncomplete = keys.isIncomplete || next.isIncomplete
+		footprint := step.ComputeFootprint(intent)
+		described.intents, described.footprints = append(described.intents, intent), append(described.footprints, footprint)
+		described.keys.addFootprint(footprint)
 	}
-	return keys, err
+	return described, nil
 }
 
-func (m *Merger) listIntentKeys(attempt transaction.AttemptID) (partKeys, error) {
-	if keys, isKnown := m.steps.keysByAttempt[attempt]; isKnown {
-		return keys, nil
+// findIntent returns the argument of step.ComputeFootprint. It fails with engine.ErrCorrupt if that is unknown.
+func (m *Merger) findIntent(step *transaction.Step) (*transaction.Intent, error) {
+	if step.Kind == transaction.StepPrepare {
+		return transaction.NewIntent(step.Attempt, &step.Prepare)
 	}
-	key := m.shard.MakeIntentKey(attempt)
+	if intent := m.unappliedIntents[step.Attempt]; intent != nil || !step.NeedsIntent() {
+		return intent, nil
+	}
+	key := m.shard.MakeIntentKey(step.Attempt)
 	value, found, err := m.state.Engine.Get(key, nil) // An outdated intent has the same keys.
-	if err != nil {
-		return partKeys{}, err
+	if err == nil && !found {
+		_, _, err = m.state.Get(key, nil)
 	}
-	if !found {
-		_, _, err := m.state.Get(key, nil)
-		return partKeys{isIncomplete: errors.Is(err, engine.ErrCorrupt)}, nil
+	if err != nil || !found {
+		return nil, err
 	}
-	intent, err := transaction.DecodeIntent(attempt, value)
-	if err != nil {
-		return partKeys{}, err
-	}
-	return listPartKeys(intent.Part), nil
-}
-
-// skipDependentCommand skips decoded if it may depend on a skipped entry.
-func (m *Merger) skipDependentCommand(decoded *command.Command) (isSkipped bool, _ error) {
-	if len(m.steps.skippedKeys) == 0 {
-		return false, nil
-	}
-	if len(decoded.Steps) > 0 {
-		return true, m.resolveRefusedSteps(decoded, true)
-	}
-	written, _ := listAccesses(decoded)
-	keys := partKeys{written: written, read: listConditionKeys(decoded)}
-	if decoded.Reapplication != nil || len(recordloss.Merge(keys.written, keys.read).Intersect(m.steps.skippedKeys)) == 0 {
-		return false, nil
-	}
-	m.skipKeys(keys)
-	return true, nil
-}
-
-func (m *Merger) skipKeys(keys partKeys) {
-	m.steps.skippedKeys = recordloss.Merge(m.steps.skippedKeys, keys.written, keys.read)
-	m.omissions = append(m.omissions, markUnwritten(recordloss.Merge(keys.written))...)
+	return transaction.DecodeIntent(step.Attempt, value)
 }
 
 // resolveRefusedSteps follows an entry with steps that was not applied. isPending says that the target has not applied it either.
-func (m *Merger) resolveRefusedSteps(decoded *command.Command, isPending bool) error {
-	keys, err := m.listStepKeys(decoded)
+func (m *Merger) resolveRefusedSteps(entry *raft.Entry, decoded *command.Command, isPending bool) error {
+	described, err := m.describeSteps(decoded)
 	if err != nil {
 		return err
 	}
-	if keys.isIncomplete {
-		keys.written = recordloss.AllUserKeys
-	}
-	steps, err := transaction.DecodeSteps(decoded.Steps, nil)
-	for _, step := range steps {
+	for index, step := range described.steps {
 		if step.Kind == transaction.StepPrepare {
-			m.steps.keysByAttempt[step.Attempt] = listPartKeys(step.Prepare.Part)
+			m.unappliedIntents[step.Attempt] = described.intents[index]
 		}
 	}
-	if isPending {
-		m.skipKeys(keys)
-		return err
+	if !isPending {
+		m.state.lacksTombstones = true
+		m.state.markWritten(slices.Concat(described.keys.listPossibleWrites(), transactionRecords, recordloss.AllRequests), false)
+		m.shard.AssumeIntent() // Each later command must then look for locks, and fail.
+		return nil
 	}
-	m.state.lacksTombstones = true
-	m.state.markWritten(slices.Concat(keys.written, transactionRecords, recordloss.AllRequests), false)
-	m.shard.AssumeIntent() // Each later command must then look for locks, and fail.
-	return err
+	m.addSkippedFootprints(described.keys, described.footprints...)
+	for index, step := range described.steps {
+		for _, requestID := range described.footprints[index].RecordedRequestIDs {
+			if step.Rejection != nil {
+				m.failRetries(entry, requestID, step.Rejection.Fingerprint)
+			} else {
+				m.failRetries(entry, requestID, described.intents[index].Fingerprint)
+			}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,13 @@
+# A salvage evaluated entries that depended on skipped steps
+
+**Found by** a model-run independent test.
+
+**How it showed.** After a crash and a salvage, puts that were acknowledged in sync were absent and unlisted, rejected withdrawals were applied, and the retry of a transfer credited the payee twice.
+
+**Cause.** A skipped abort left its locks, but its keys did not count as skipped. A later write found them locked, had no effect, and changed the outcome of the next one. The request IDs of skipped steps got no record. Reapplications and jobs were exempt in the same way.
+
+**Fix.** [One footprint](../design/footprint.md) for each command and step decides what is skipped, and skipped requests fail their retries.
+
+**Test.** `TestRandomSalvagesAfterCrash` failed in 6 of 8 seeds without the fix, and passes 200 with it. `TestSalvageListsWritesAfterSkippedAbort`, `TestSalvageFailsRetryOfSkippedHome`, `TestSalvageListsJobAfterSkippedEntry` and `TestSalvageSkipsReapplicationAfterSkippedEntry` each have one case.
+
+**Cost.** Longer listings, and more retries that fail with `partly_reverted`.
