@@ -20,6 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/drift"
+	"github.com/puvela/twinkv/internal/protocol/mode"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
@@ -96,6 +97,11 @@ func (c *Controller) HasLeader() bool {
 }
 
 func (c *Controller) isLeading() bool { return c.leader != nil && c.leader.IsReady() }
+
+// GetNodeSet returns the applied node set of site. The controller must have a state.
+func (c *Controller) GetNodeSet(site base.SiteID) mode.NodeSet {
+	return c.replica.GetState().Mode.Sets[site]
+}
 
 // ReceiveFrame implements env.Machine.
 func (c *Controller) ReceiveFrame(_ env.Lane, frame []byte) {

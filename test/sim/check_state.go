@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -197,8 +198,8 @@ func (c *Cluster) checkActivation(record *generationRecord, frame *Frame) {
 }
 
 // checkSecondaryMajority verifies the disks of the site opposite to the controller's voters.
-func (c *Cluster) checkSecondaryMajority(controller *Process, action string, stateID base.StateID, holds func(*DiskImage) bool) {
-	secondary := controller.Spec.Site.GetOther()
+func (c *Cluster) checkSecondaryMajority(sender *Process, action string, stateID base.StateID, holds func(*DiskImage) bool) {
+	secondary := sender.Spec.Site.GetOther()
 	if summary := c.GetSummary(); summary != nil && summary.PrimarySite == SiteNames[secondary] {
 		secondary = secondary.GetOther()
 	}
@@ -207,7 +208,7 @@ func (c *Cluster) checkSecondaryMajority(controller *Process, action string, sta
 	}
 	nodes := c.GetSiteNodes(secondary)
 	others := slices.DeleteFunc(slices.Clone(nodes), func(p *Process) bool { return p.IsDamaged || holds(p.InspectDisk()) })
-	if members := findNewestNodeSet(nodes).GetNodes(); 2*countSetMembers(members, others) >= len(members) {
+	if members := listCountedMembers(sender, secondary); 2*countSetMembers(members, others) >= len(members) {
 		c.Failf("I5: only %d of the secondary nodes %v have %s stateID=%d", len(members)-countSetMembers(members, others), members, action, stateID)
 	}
 	// A promotion uses the newest node set of its own nodes, which can be an earlier one.
@@ -219,6 +220,19 @@ func (c *Cluster) checkSecondaryMajority(controller *Process, action string, sta
 			c.Failf("I5: %v are a majority of node set {%v}, and none has %s stateID=%d", quorum, set, action, stateID)
 		}
 	}
+}
+
+// listCountedMembers returns the newest node set that site has stored, or its direct successor if sender has just committed that.
+func listCountedMembers(sender *Process, site base.SiteID) (members []uint32) {
+	stored := findNewestNodeSet(sender.Cluster.GetSiteNodes(site))
+	committed := sender.Run.machine.(*controller.Controller).GetNodeSet(site)
+	if committed.Version != stored.GetVersion()+1 {
+		return stored.GetNodes()
+	}
+	for _, id := range committed.Nodes {
+		members = append(members, uint32(id))
+	}
+	return members
 }
 
 func countSetMembers(members []uint32, nodes []*Process) (count int) {
