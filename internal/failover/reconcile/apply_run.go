@@ -242,7 +242,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	var listings, expirations, confirmations []*reapplier.Queue
 	for _, m := range transactions {
 		if m.getCheck(0).Status == command.StatusApplied || m.hasNoAbsentWrite() {
-			if r.window.summary.SkippedCount++; m.countPresentParts() > 0 && !r.window.isDryRun {
+			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome()) && !r.window.isDryRun {
 				confirmations = append(confirmations, m.makeConfirmation())
 			}
 			continue

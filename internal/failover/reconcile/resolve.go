@@ -140,7 +140,14 @@ func (r *resolver) getGroup(shard base.ShardID) *shardGroup {
 // queueMultiTag executes t, which has the writes of all shards, through its home.
 func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHandler) error {
 	if item.Status == command.StatusPartsMissing || item.Status == command.StatusPresenceUnknown { // It may lack the present parts.
-		return handle(command.Result{Status: item.Status})
+		query := t.Reapplication // The home closes the item if a client's retry has executed the whole transaction since.
+		query.Action, query.WithheldStatus, query.Part.PartCount, query.Writes = command.ReapplyListParts, command.StatusPartRecovered, 1, nil
+		return r.window.queueExecution(newCommandQueue(item.Shard, &query), func(result command.Result) error {
+			if result.Status == command.StatusPartRecovered {
+				result.Status = item.Status
+			}
+			return handle(result)
+		})
 	}
 	shards, writesByShard := []base.ShardID{item.Shard}, map[base.ShardID][]command.ExportedWrite{}
 	for _, write := range t.Writes {

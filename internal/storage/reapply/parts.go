@@ -97,6 +97,9 @@ func (t *Transaction) findWholeDecision() (command.Result, error) {
 	}
 	switch {
 	case isPresent:
+		if t.item.State == ItemOpen && t.header.Action == command.ReapplyTransaction { // The prepare is the last command of its run.
+			t.closeWorkItem(ItemApplied)
+		}
 		return command.Result{Status: command.StatusApplied, Replayed: true}, nil
 	case t.item.State == ItemDiscarded:
 		return command.Result{Status: command.StatusDiscarded, Replayed: true}, nil
@@ -220,7 +223,7 @@ func (t *Transaction) listParts() (command.Result, error) {
 
 // closeRecoveredItem closes an open item, unless it writes a key that the present parts of the header do not.
 func (t *Transaction) closeRecoveredItem() error {
-	if t.item.State != ItemOpen {
+	if t.item.State != ItemOpen || len(t.header.Writes) == 0 {
 		return nil
 	}
 	stored, err := t.shard.LoadWorkRecord(MakePartKey(t.item.ID, 0))

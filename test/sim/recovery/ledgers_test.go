@@ -189,6 +189,7 @@ func (u *unit) isOfLedger() bool {
 // checkReappliedTransfers follows an apply of lines. With all exports, it must put back each lost transaction, or list its conflict.
 func (s *scenario) checkReappliedTransfers(p *promotion, lines []exportLine) {
 	if p.hasAttemptConflict = len(s.attemptConflicts) > 0; s.isRewinding {
+		s.checkListedTransfers(nil)
 		return
 	}
 	applied := map[*bank.Ledger]bank.Set{}

@@ -237,3 +237,28 @@ func TestRenumberedWritesOfTwoExportsReturnOnce(t *testing.T) {
 		require.Equal(t, "paid", d.readNote(0, "receipt"))
 	})
 }
+
+// The first run lacks the part of shard 1. The advice for that conflict would book the retried transfer again.
+func TestRetryClosesConflictOfMissingParts(t *testing.T) {
+	t.Parallel()
+	for name, closeConflict := range map[string]func(d *disaster, homeExport []byte){
+		"all exports": func(d *disaster, _ []byte) { require.Empty(d.t, d.applyExports()) },
+		"same export": func(d *disaster, homeExport []byte) { require.Empty(d.t, d.exports.ApplyExport(homeExport)) },
+		"resolution": func(d *disaster, _ []byte) {
+			require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeAlreadyApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				var transfer command.Request
+				dropTransactions(d, plainPromotion, func() { transfer = d.commitTransfer(0, 1, 10) })
+				homeExport := regexp.MustCompile(`(?m)^.*"shard":1,.*\n`).ReplaceAll(d.dropped, nil)
+				require.Equal(t, []reconcile.Reason{reconcile.ReasonPartsMissing}, d.exports.ApplyExport(homeExport))
+				require.Equal(t, command.StatusApplied, d.retryRequest(transfer).Result.Status)
+				closeConflict(d, homeExport)
+				require.Empty(t, d.listOpenItems())
+				d.requireBalances(90, 110)
+			})
+		})
+	}
+}
