@@ -14,7 +14,9 @@
 
 **Fix.** `raft.Host.HasBacklog` tells a queue from a loss: it holds while no recent probe on that connection has been answered, and no retry then repeats entries.
 A checkpoint copies only the entries that it removes. The route outlasts an unreachable voter until its learner is steady, which a swap requires anyway, and the voter's probe also serves the learner.
-An acknowledgment of entries counts as a response on the data path.
+A prompt acknowledgment of entries counts as a response on the data path.
+
+**A regression.** At first every acknowledgment counted. A model-run test found that those of a learner, whose entries come through the relay, hid a blocked path and doubled its stall. `TestRelayedAcknowledgmentsHideNoBlockedPath` shows that.
 
 **Test.** `TestBacklogOnBusyLinkCrossesOnce` measures the bytes on the link for each written byte from the end of the drop on: 1.01 to 1.07. An earlier form of it gave 1.18 to 5.8 without the fix.
 The case that showed the bug, 4,000 writes/s on 100 Mbit/s, kept sync without a failed write in 3 of 3 runs, with stalls of 5.3 to 5.5 s.

@@ -62,7 +62,7 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 			if data := reader.ReadBytes(); kind == itemMessage || acceptsEntries {
 				p.inbound = append(p.inbound, inboundItem{shard, isLazy, sender.Store, data})
 				if raft.IsAcknowledgment(data) {
-					sender.acknowledgedAt = p.now
+					sender.observeAcknowledgment(p.now, isLazy)
 				}
 			}
 		case itemJob:

@@ -52,6 +52,8 @@ type peer struct {
 	contact contact
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
+	// promptlyAcknowledgedAt omits lazy frames, and so the entries that a learner has got through its relay.
+	promptlyAcknowledgedAt env.Instant
 	// largestFrameSize is that of the largest recent frame of shard messages to the peer, sent at about largestFrameAt.
 	largestFrameSize int
 	largestFrameAt   env.Instant
@@ -93,9 +95,15 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 // GetSentSize returns the size of all frames of shard messages to a peer.
 func (p *Partition) GetSentSize(id base.NodeID) uint64 { return p.getPeer(id).sentSize }
 
-// GetAcknowledgedInstant returns when a peer last acknowledged entries of any shard, or zero.
+func (remote *peer) observeAcknowledgment(now env.Instant, isLazy bool) {
+	if remote.acknowledgedAt = now; !isLazy {
+		remote.promptlyAcknowledgedAt = now
+	}
+}
+
+// GetAcknowledgedInstant returns when a peer last acknowledged entries as a prompt voter, or zero.
 func (p *Partition) GetAcknowledgedInstant(id base.NodeID) env.Instant {
-	return p.getPeer(id).acknowledgedAt
+	return p.getPeer(id).promptlyAcknowledgedAt
 }
 
 // ForgetPeer handles a peer's restart: it leads nothing, and has lost the messages in flight.

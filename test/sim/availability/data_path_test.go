@@ -296,3 +296,28 @@ func TestWrongMTUOfOneNodePerSiteKeepsSync(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// The voter is also the learner of another shard of the same leader, and gets those entries through that shard's relay.
+func TestRelayedAcknowledgmentsHideNoBlockedPath(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 24}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: c.FindLeader(0).Spec.Name}) // The sites become unequal.
+		c.RunFor(20 * time.Second)
+		c.WaitUntilSettled()
+		leader, voter, other := c.FindLeader(0), c.GetLayout(0)[topology.SlotSecondaryVoter], base.ShardID(1)
+		for c.FindLeader(other) != leader || c.GetLayout(other)[topology.SlotLearner] != voter {
+			other++
+			require.Less(t, int(other), c.Options.ShardCount)
+		}
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.From != leader || frame.To != voter || frame.Lane == env.LaneControl
+		}
+		blocked, startedAt := c.SubmitAttempt(leader, c.NewPut(0, 0)), c.GetTime()
+		for ; blocked.Response == nil; c.RunFor(20 * time.Millisecond) {
+			c.SubmitAttempt(leader, c.NewPut(other, 0))
+		}
+		require.Equal(t, command.CodeOK, blocked.Response.Code)
+		require.Less(t, c.GetTime()-startedAt, timing.FailoverInterval)
+	})
+}
