@@ -5,13 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata/metadatatest"
 	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -43,4 +47,32 @@ func TestFloorNeedsPrimaryNodesThatMissedEndOfSwitchover(t *testing.T) {
 	require.False(t, tracker.intersectsEveryPromotion(isSecondary))
 	state.LeaseLimits = state.LeaseLimits[:1]
 	require.True(t, tracker.intersectsEveryPromotion(isSecondary))
+}
+
+// A drain, a repair or a rebalance changes the topology up to four times a second, so the reports are rarely all current.
+// Requests that require both sites wait for this snapshot outside sync.
+func TestKnownIssueMoveInPrimarySiteStopsSecondarySnapshot(t *testing.T) {
+	tracker := newTestTracker(t)
+	current := tracker.state.Topology
+	reportSnapshot := func(completeEpoch base.Epoch, topologyVersion uint64) {
+		tracker.sessions.SetNow(tracker.sessions.GetNow().Add(time.Second))
+		token := base.Snapshot{Cluster: current.ClusterID, Generation: current.Generation, Epoch: completeEpoch}.String()
+		for _, s := range tracker.sessions.IterateStorageNodes {
+			report := &controlpb.Report{Load: &controlpb.Load{CompleteSnapshot: token, SnapshotTopologyVersion: topologyVersion}}
+			tracker.sessions.RecordReport(s, &wire.Header{}, report)
+			s.IsAdmitted = true
+			require.True(t, tracker.sessions.IsUp(s))
+		}
+	}
+	reportSnapshot(1, current.Version)
+	require.EqualValues(t, 1, tracker.GetSnapshot().Epoch)
+	for completeEpoch := base.Epoch(2); completeEpoch <= 20; completeEpoch++ {
+		reportSnapshot(completeEpoch, current.Version)
+		layout := &current.Layouts[0]
+		layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter] = layout[topology.SlotPrimaryVoter], layout[topology.SlotLeader]
+		current.Version++
+		tracker.refresh()
+	}
+	snapshot := tracker.GetSnapshot()
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, snapshot.Epoch, base.Epoch(1), "the snapshot after 19 s") })
 }

@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 const sharedShardCount = 600
@@ -91,4 +93,15 @@ func TestRepairAvoidsSmallDisk(t *testing.T) {
 	converge(t, layouts, nodes)
 	require.Zero(t, nodes[0].CurrentCount)
 	require.LessOrEqual(t, nodes[3].CurrentCount, 50)
+}
+
+// The balancer moves a replica only straight to a node below its share, which the rack of the other replica can forbid.
+func TestKnownIssueThreeRacksKeepUnequalShares(t *testing.T) {
+	layouts, nodes := addLastNode("abcab")
+	converge(t, layouts, nodes)
+	require.Zero(t, countSharedRacks(layouts, nodes))
+	lowest, highest := countBySlots(layouts, topology.SlotLeader, topology.SlotPrimaryVoter)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.InEpsilon(t, lowest, highest, 0.3, "lowest=%d highest=%d", lowest, highest)
+	})
 }

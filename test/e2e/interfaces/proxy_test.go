@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -15,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/test/e2e"
@@ -136,4 +138,14 @@ func TestProxyRefusesNonLoopbackAddress(t *testing.T) {
 			require.Contains(t, result.Stderr, "expected a loopback host:port")
 		}
 	}
+}
+
+// TwinkvCertificateExpiring needs this metric.
+func TestKnownIssueProxyOmitsCertificateExpiry(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{TLS: true, ShardCount: 1, ControllersPerSite: 1})
+	metrics := requireResponse(t, http.StatusOK, f.StartProxy(), "", "/metrics")
+	require.Contains(t, metrics, "# TYPE twinkv_")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.Contains(t, metrics, "twinkv_certificate_expiry_timestamp_seconds")
+	})
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
@@ -158,4 +160,19 @@ func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Versio
 	requireCounterReplay(t, c.ConnectClient())
 	require.Equal(t, computeContents(0), scanRoundValues(t, c.ConnectClient().WithSnapshot(snapshot)))
 	require.Equal(t, computeContents(1), scanValues(t, c.Fixture))
+}
+
+// The arbiter reports no version, and the check reads only the nodes and controllers.
+func TestKnownIssueFinalizationIgnoresEarlierArbiter(t *testing.T) {
+	c := startReleasedCluster(t, version.V5, devcluster.Options{NodeCount: 4, ShardCount: 1, ControllersPerSite: 1, HasArbiter: true})
+	c.restartTogether(devcluster.SiteEast, devcluster.SiteWest)
+	c.WaitForStatus(func(status *twinkvv1.Status) bool {
+		isEarlier := func(node *twinkvv1.NodeStatus) bool { return node.MaxClusterVersion != uint32(version.Latest) }
+		return !status.Stale && !status.Degraded && status.SyncProvable && !slices.ContainsFunc(status.Nodes, isEarlier)
+	})
+	result := c.TryCommand("upgrade", "finalize")
+	if result.ExitCode != 0 {
+		require.Contains(t, result.Stderr, "arbiter")
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, result.ExitCode, result.Stdout) })
 }

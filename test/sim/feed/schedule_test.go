@@ -8,12 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/net/feedreader"
@@ -188,21 +190,41 @@ func TestPromotionWithoutDeliveredWriteEndsCursor(t *testing.T) {
 	})
 }
 
+// loseOnlyNodeWithDeliveredWrite fences the primary site, and returns the secondary node, which is down.
+func (f *fixture) loseOnlyNodeWithDeliveredWrite(consumer *Consumer) (voter *sim.Process) {
+	layout := f.GetLayout(0)
+	voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+	learner.HoldDown()
+	f.RunFor(5 * time.Second)
+	f.CommitTransaction(f.MakePut("delivered", 100))
+	consumer.CheckCompleteness()
+	fence := f.DestroySite(simtest.East)
+	voter.HoldDown()
+	simtest.Release(learner)
+	f.RunFor(3 * time.Second)
+	_, err := promotion.FencePrimary(f.NewCoordinator(nil), fence)
+	require.NoError(f.T, err)
+	return voter
+}
+
+// The floor advances with one secondary replica while the other is down.
+func TestKnownIssueConfirmedPromotionTakesBackDeliveredChange(t *testing.T) {
+	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
+		consumer := f.StartConsumer(expectError(feedreader.ErrLost))
+		f.loseOnlyNodeWithDeliveredWrite(consumer)
+		require.Len(t, consumer.ListChanges(), 1)
+		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
+		f.waitForError(consumer)
+		contents := f.ReadContents()
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, contents, string(f.MakeKey("delivered"))) })
+	})
+}
+
 func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
-		consumer, layout := f.StartConsumer(Options{}), f.GetLayout(0)
-		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
-		learner.HoldDown()
-		f.RunFor(5 * time.Second)
-		f.CommitTransaction(f.MakePut("delivered", 100))
-		consumer.CheckCompleteness()
-		fence := f.DestroySite(simtest.East)
-		voter.HoldDown()
-		simtest.Release(learner)
-		f.RunFor(3 * time.Second)
-		_, err := promotion.FencePrimary(f.NewCoordinator(nil), fence)
-		require.NoError(t, err)
-		_, err = promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
+		consumer := f.StartConsumer(Options{})
+		voter := f.loseOnlyNodeWithDeliveredWrite(consumer)
+		_, err := promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.ErrorIs(t, err, promotion.ErrFeedChangesMissing)
 		require.ErrorContains(t, err, voter.Spec.Name)
 

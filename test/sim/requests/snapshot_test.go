@@ -6,12 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -316,5 +320,44 @@ func TestHistoryHoldSurvivesOtherHoldsAndYieldsToLowSpace(t *testing.T) {
 		p.DiskUsage.Level = space.LevelLow
 		c.RunFor(5 * time.Second)
 		require.Greater(t, getHistoryStart(), held)
+	})
+}
+
+// A backup learns of new nodes every 5 s. Unlike a restarted node, a new one has no hold until then.
+func TestKnownIssueAddedNodesDeleteHeldSnapshot(t *testing.T) {
+	t.Parallel()
+	options := simtest.MakeForgetfulOptions()
+	options.Seed, options.NodeCount, options.ShardCount = *simtest.FirstSeed, 2, 1
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		held, originals := c.CreateSnapshot(time.Minute), c.GetNodes()
+		holdOnAllNodes := func() {
+			for _, p := range c.GetNodes() {
+				p.Call(func() { p.GetNode().HoldHistory(1, held.Epoch, time.Hour) })
+			}
+		}
+		hasHistory := func(p *sim.Process) bool { return p.GetShardState(0).HistoryStart <= held.Epoch }
+		holdOnAllNodes()
+		c.RunOperations(time.Second, c.NewPut(0, 0))
+		c.RunFor(time.Minute)
+		c.Schedule(5*time.Second, holdOnAllNodes)
+		for _, p := range originals {
+			require.True(t, hasHistory(p))
+			added := c.AddProcess(topology.RoleStorage, p.Spec.Site)
+			c.RunAdmin(&twinkvv1.AddNodeRequest{Node: controlpb.EncodeSpec(&added.Spec)})
+			added.Start()
+		}
+		for _, p := range originals {
+			c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: p.Spec.Name})
+		}
+		c.PollUntil("the moves", time.Minute, func() bool {
+			return c.IsSettled() && !slices.ContainsFunc(originals, func(p *sim.Process) bool { return p.GetGroup(0) != nil })
+		})
+		c.RunFor(10 * time.Second)
+		layout := c.GetLayout(0)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) {
+			assert.True(t, slices.ContainsFunc(layout[:], hasHistory), "no replica has the history of the held snapshot")
+		})
 	})
 }

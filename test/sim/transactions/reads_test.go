@@ -4,10 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
 func TestReadsWaitForAcknowledgedIntent(t *testing.T) {
@@ -77,5 +82,21 @@ func TestBlockedGetDelaysTransfersOnlyOnce(t *testing.T) {
 		require.Nil(t, get.response)
 		resolves.release()
 		require.Equal(t, streamBalance+1-s.countAnswers(), f.parseBalance(f.waitForResponse(get)))
+	})
+}
+
+// The answer follows the votes. The get waits for the resolution, which needs the secondary site.
+func TestKnownIssueManualPolicyBlocksGetsOfAcknowledgedTransfer(t *testing.T) {
+	runScheduleWithOptions(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 6}, func(f *fixture) {
+		f.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: simtest.ManualSettings})
+		simtest.WaitUntilProvable(f.Cluster)
+		f.requireApplied(f.startTransfer(f.home, f.other, 30))
+		heal := f.Network.CutLink()
+		f.RunFor(15 * time.Second)
+		require.EqualValues(t, initialBalance, f.parseBalance(f.waitForResponse(f.startGet(f.third))))
+		code := f.waitForResponse(f.startGet(f.other)).Code
+		require.Contains(t, []command.Code{command.CodeOK, command.CodeTimeout}, code)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
+		heal()
 	})
 }

@@ -5,17 +5,22 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/staging"
+	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
@@ -124,9 +129,8 @@ func (d *disaster) watchBalances(states ...[3]string) {
 	checkBalances = func() {
 		remaining := slices.Clone(states)
 		for shard := range base.ShardID(3) {
-			if leader := d.FindLeader(shard); leader != nil {
-				page, err := leader.GetNode().GetStore().Query(shard, &command.Query{Kind: command.QueryGet, Key: d.getAccount(shard)})
-				remaining = slices.DeleteFunc(remaining, func(state [3]string) bool { return err == nil && state[shard] != string(page.Items[0].Value) })
+			if balance, isReadable := d.readLeaderBalance(shard); isReadable {
+				remaining = slices.DeleteFunc(remaining, func(state [3]string) bool { return state[shard] != balance })
 			}
 		}
 		if len(remaining) == 0 {
@@ -253,4 +257,60 @@ func TestTransfersAroundDroppedRevertsKeepTheirOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Shard 0 has lost its entries and its history, so its export has both reverts in one transaction, which returns with the first.
+func TestKnownIssueApplyShowsPartOfSecondMergedRevert(t *testing.T) {
+	t.Parallel()
+	options := simtest.MakeForgetfulOptions()
+	options.Seed, options.NodeCount, options.ShardCount = *simtest.FirstSeed, 6, 6
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		d := &disaster{fixture: &fixture{Cluster: c, t: t}, exports: simtest.NewReconciledShard(t, c)}
+		simtest.CutLinkUntilAsync(c)
+		c.RunFor(20 * time.Second)
+		hosts := c.SelectProcesses(func(p *sim.Process) bool { return p.GetGroup(0) != nil })
+		d.other = d.findShard(func(leader, _ *sim.Process) bool { return !slices.Contains(hosts, leader) })
+		var targets []revertTarget
+		for balance := range int64(3) {
+			d.commitWrites(d.makePut(0, balance))
+			d.commitWrites(d.makePut(d.other, balance))
+			targets = append(targets, d.createRevertTarget())
+		}
+		d.commitRewind("", targets[1])
+		d.commitRewind("", targets[0])
+		for range 100 {
+			d.commitWrites(d.makeNote(0, "note", strings.Repeat("x", 1000)))
+		}
+		for _, level := range []space.Level{space.LevelFull, space.LevelNormal} {
+			for _, p := range hosts {
+				p.DiskUsage.Level = level
+			}
+			c.RunFor(30 * time.Second)
+		}
+		d.promoteAndExport(simtest.HeldPromotion)
+
+		var states [][2]string
+		d.exports.BeforeStep = func(*failoverpb.Request) bool {
+			merged, isMergedReadable := d.readLeaderBalance(0)
+			if separate, isReadable := d.readLeaderBalance(d.other); isMergedReadable && isReadable {
+				states = slices.Compact(append(states, [2]string{merged, separate}))
+			}
+			return false
+		}
+		summary, err := d.exports.TryApply(d.getExports(), false)
+		require.NoError(t, err)
+		require.Empty(t, summary.Conflicts)
+		require.Equal(t, []string{"0", "0"}, []string{d.readNote(0, "balance"), d.readNote(d.other, "balance")})
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, states, [2]string{"0", "1"}) })
+	})
+}
+
+// readLeaderBalance returns what a get would, without advancing the time.
+func (d *disaster) readLeaderBalance(shard base.ShardID) (balance string, isReadable bool) {
+	leader := d.FindLeader(shard)
+	if leader == nil {
+		return "", false
+	}
+	page, err := leader.GetNode().GetStore().Query(shard, &command.Query{Kind: command.QueryGet, Key: d.getAccount(shard)})
+	return string(append(page.Items, command.Item{})[0].Value), err == nil
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -288,7 +290,8 @@ func TestIntentThatOldSiteAbortedIsConflict(t *testing.T) {
 	})
 }
 
-func TestMergedPartsAreConflicts(t *testing.T) {
+// runWithMergedParts passes script an export of 100 transfers from disks that have neither their entries nor their history.
+func runWithMergedParts(t *testing.T, script func(d *disaster, file []byte, summary *reconcile.Summary)) {
 	t.Parallel()
 	options := simtest.MakeForgetfulOptions()
 	options.Seed, options.ShardCount = 1, 4
@@ -301,9 +304,23 @@ func TestMergedPartsAreConflicts(t *testing.T) {
 		simtest.ExpireHistory(c)
 		d.exports.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		file, summary := d.exports.ExportDisks(d.GetSiteNodes(simtest.East)...)
+		script(d, file, summary)
+	})
+}
+
+func TestMergedPartsAreConflicts(t *testing.T) {
+	runWithMergedParts(t, func(d *disaster, file []byte, summary *reconcile.Summary) {
 		require.Contains(t, d.exports.ApplyExport(file), reconcile.ReasonUnproven)
 		require.NotEmpty(t, summary.Unreadable)
 		d.requireBalances(100, 100)
+	})
+}
+
+func TestLimitTransfersWithoutHistoryDoNotReturn(t *testing.T) {
+	runWithMergedParts(t, func(d *disaster, file []byte, _ *reconcile.Summary) {
+		d.exports.ApplyExport(file)
+		balances := []string{d.readNote(0, "balance"), d.readNote(1, "balance")}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, []string{"0", "200"}, balances) })
 	})
 }
 
