@@ -1,11 +1,12 @@
 import com.github.puvela.twinkv.client.Client;
 import com.github.puvela.twinkv.client.Transaction;
 import com.github.puvela.twinkv.client.TwinkvException;
+import java.lang.reflect.Field;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH */
+/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH PAUSE_SECONDS */
 public final class Driver {
   private static void commitInBatch(Client client, Transaction transaction) {
     TwinkvException error = client.runBatch(List.of(new Transaction("first").delete(new byte[] {2}), transaction), Client.ReadOptions.DEFAULT).get(1).error();
@@ -14,7 +15,13 @@ public final class Driver {
     }
   }
 
-  public static void main(String[] arguments) {
+  private static void simulatePause(Transaction transaction, Duration pause) throws ReflectiveOperationException {
+    Field windowStart = Transaction.class.getDeclaredField("windowStartNanos");
+    windowStart.setAccessible(true);
+    windowStart.setLong(transaction, windowStart.getLong(transaction) - pause.toNanos());
+  }
+
+  public static void main(String[] arguments) throws ReflectiveOperationException {
     Client client = new Client(List.of(URI.create(arguments[0])),
         new Client.Options(null, Duration.ofSeconds(Long.parseLong(arguments[1])), Duration.ofMinutes(1), details -> {}));
     Transaction transaction = new Transaction().requireRecoveryToken(Long.parseLong(arguments[2])).add(new byte[] {1}, 1);
@@ -29,6 +36,7 @@ public final class Driver {
       } catch (TwinkvException error) {
         System.out.println(error instanceof TwinkvException.Rejected ? "rejected" : error instanceof TwinkvException.OutcomeUnknown ? "unknown" : "not-applied");
       }
+      simulatePause(transaction, Duration.ofSeconds(Long.parseLong(arguments[5])));
     }
   }
 }

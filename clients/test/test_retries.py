@@ -4,9 +4,11 @@ import itertools
 import json
 import subprocess
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest import mock
 
 from twinkv_client import Client, OutcomeUnknownError, RejectedError, Transaction, TwinkvError
 
@@ -27,6 +29,9 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         # In a batch, the scripted transaction is the last one, and the others succeed.
         *others, scripted = [operation["transaction"] for operation in request.get("operations", [{"transaction": request}])]
+        if scripted["request_id"] == "first":  # The client has withheld the scripted one.
+            self.server.other_count += 1
+            return self.send_document(200, {"results": [{"write": ACKNOWLEDGMENT}]})
         self.server.requests.append(scripted)
         match self.server.responses.pop(0).split():
             case ["200"]:
@@ -56,10 +61,11 @@ class FirstKeyHandler(ScriptedHandler):
         return self.wfile.write(json.dumps({"code": code, "outcome": "not-applied"}).encode())
 
 
-def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch):
-    transaction = Transaction(if_recovery_token=required_token).add(b"\x01", 1)
-    with Client([url], retry_timeout=retry_timeout) as client:
-        for _ in range(commit_count):
+def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds):
+    transaction, read_clock = Transaction(if_recovery_token=required_token).add(b"\x01", 1), time.monotonic
+    with Client([url], retry_timeout=retry_timeout) as client, mock.patch("twinkv_client.time", wraps=time) as clock:
+        for index in range(commit_count):
+            clock.monotonic = lambda offset=index * pause_seconds: read_clock() + offset
             try:
                 if not is_batch:
                     client.commit(transaction)
@@ -82,7 +88,7 @@ class RetryTest(unittest.TestCase):
                     server.requests, server.responses, server.other_count = [], list(case["responses"]), 0
                     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
                     url = f"http://127.0.0.1:{server.server_port}"
-                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch))
+                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch, case.get("pause_seconds", 0)))
                     server.shutdown()
                     self.assertEqual(case["results"], results)
                     self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
@@ -94,10 +100,22 @@ class RetryTest(unittest.TestCase):
             with self.subTest(commit.__name__, get_failure=get_failure), ThreadingHTTPServer(("127.0.0.1", 0), FirstKeyHandler) as server:
                 server.requests, server.responses, server.other_count, server.get_failure = [], ["200"], 0, get_failure
                 threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True))
+                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True, 0))
                 server.shutdown()
                 self.assertEqual(["ok"], results)
                 self.assertEqual([7], [request["if_recovery_token"] for request in server.requests])
+
+    def test_wait_for_connection_cannot_outlast_window(self):
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:
+            server.requests, server.responses = [], ["drop", "200"]
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            client = Client([f"http://127.0.0.1:{server.server_port}"], retry_timeout=540)
+            connection_limit = client._process_state.connection_limit = mock.MagicMock()
+            clock.monotonic = lambda: 400 * connection_limit.__enter__.call_count
+            with self.assertRaises(OutcomeUnknownError) as raised:
+                client.commit(Transaction(if_recovery_token=7).add(b"\x01", 1))
+            server.shutdown()
+            self.assertEqual(("retry_expired", 1), (raised.exception.code, len(server.requests)))
 
 
 if __name__ == "__main__":

@@ -23,6 +23,7 @@ __all__ = [
 ]
 
 # The cluster deduplicates the calls that are sent within 10 minutes.
+_DEDUPLICATION_WINDOW_SECONDS = 600
 _MAX_RETRY_TIMEOUT_SECONDS = 540
 _MAX_CONNECTION_COUNT = 64
 _REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed"}
@@ -193,6 +194,7 @@ class Transaction:
         }
         self._requires_token = if_recovery_token != 0
         self._has_unknown_attempt = self._had_unknown_attempt = False
+        self._window_start = 0.0  # The start of the first attempt that may have been applied.
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -218,7 +220,15 @@ class Transaction:
         if not self._document["writes"]:
             raise ValueError("the transaction has no write")
 
+    def _check_window(self, *, is_retryable: bool = False) -> None:
+        """Fails an attempt that the cluster might no longer recognize as a repetition."""
+        if self._has_unknown_attempt and time.monotonic() - self._window_start > _DEDUPLICATION_WINDOW_SECONDS:
+            message = f"request_id={self.request_id!r} was first sent over {_DEDUPLICATION_WINDOW_SECONDS} s ago, so another attempt could apply it twice"
+            raise _FailedAttempt({"code": "retry_expired", "outcome": "not-applied", "message": message}, is_retryable)
+
     def _start_attempt(self) -> None:
+        if not self._has_unknown_attempt:
+            self._window_start = time.monotonic()
         self._had_unknown_attempt, self._has_unknown_attempt = self._has_unknown_attempt, True
 
     def _record_success(self, result: dict[str, Any]) -> WriteResult:
@@ -424,12 +434,13 @@ class Client:
             document["if_recovery_token"] = self._recovery_token
 
     def _assign_batch_tokens(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult]) -> None:
-        """Finishes each transaction whose key is refused. A retry takes the keys in a random order, because a shard may be unavailable."""
+        """Finishes each transaction whose key is refused or whose window has ended. A retry takes the keys in a random order, because a shard may be unavailable."""
         transactions = [(index, operation) for index, operation in pending.items() if isinstance(operation, Transaction)]
         if any(results):
             random.shuffle(transactions)
         for index, transaction in transactions:
             try:
+                transaction._check_window()
                 self._assign_recovery_token(transaction)
             except _FailedAttempt as failure:
                 if not failure.is_retryable:
@@ -441,10 +452,11 @@ class Client:
                 raise
 
     def _send_transaction(self, transaction: Transaction) -> WriteResult:
+        transaction._check_window()
         self._assign_recovery_token(transaction)
         transaction._start_attempt()
         try:
-            result = json.loads(self._send_call("/v1/txn", json.dumps(transaction._document).encode(), {})[0])
+            result = json.loads(self._send_call("/v1/txn", json.dumps(transaction._document).encode(), {}, [transaction])[0])
         except _FailedAttempt as failure:
             failure.is_retryable |= transaction._record_failure(failure.details)
             raise
@@ -456,13 +468,13 @@ class Client:
         self._assign_batch_tokens(pending, results)
         if not pending:
             return
-        for operation in pending.values():
-            if isinstance(operation, Transaction):
-                operation._start_attempt()
+        transactions = [operation for operation in pending.values() if isinstance(operation, Transaction)]
+        for transaction in transactions:
+            transaction._start_attempt()
         request = [{"transaction": each._document} if isinstance(each, Transaction) else {"get": _encode_field("key", each)} for each in pending.values()]
         endpoint_index, is_call_retryable = self._endpoint_index, False
         try:
-            documents = json.loads(self._send_call("/v1/batch", json.dumps({"operations": request}).encode(), headers)[0])["results"]
+            documents = json.loads(self._send_call("/v1/batch", json.dumps({"operations": request}).encode(), headers, transactions)[0])["results"]
         except _FailedAttempt as failure:
             documents, is_call_retryable = [{"error": failure.details}] * len(pending), failure.is_retryable
         retry_details = None
@@ -517,9 +529,13 @@ class Client:
             self._recovery_token = document.get("recovery_token") or self._recovery_token
             self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
 
-    def _send_call(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:
+    def _send_call(
+        self, path: str, body: bytes | None, headers: dict[str, str], transactions: Sequence[Transaction] = (),
+    ) -> tuple[bytes, http.client.HTTPMessage]:
         """Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs."""
         with self._get_process_state().connection_limit:
+            for transaction in transactions:  # That wait has no bound. The next attempt fails only the expired transactions of a batch.
+                transaction._check_window(is_retryable=True)
             return self._call_current_endpoint(path, body, headers)
 
     def _call_current_endpoint(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:

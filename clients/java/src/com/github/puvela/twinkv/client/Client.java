@@ -284,6 +284,16 @@ public final class Client {
     }
   }
 
+  /** Fails an attempt that the cluster might no longer recognize as a repetition. */
+  private static void checkWindow(Transaction transaction, boolean isRetryable) throws FailedAttempt {
+    if (transaction.isWindowExpired()) {
+      JsonObject details = makeErrorDocument("retry_expired", "request_id=" + transaction.document.get("request_id") + " was first sent over "
+          + Transaction.DEDUPLICATION_WINDOW.toSeconds() + " s ago, so another attempt could apply it twice");
+      details.addProperty("outcome", "not-applied");
+      throw new FailedAttempt(details, isRetryable);
+    }
+  }
+
   private void assignRecoveryToken(Transaction transaction) throws FailedAttempt, InterruptedException {
     if (transaction.recoveryToken == 0) {
       if (recoveryToken == 0) { // Any get returns it, and the certificate covers this key.
@@ -293,7 +303,7 @@ public final class Client {
     }
   }
 
-  /** Finishes each transaction whose key is refused. A retry takes the keys in a random order, because a shard may be unavailable. */
+  /** Finishes each transaction whose key is refused or whose window has ended. A retry takes the keys in a random order, because a shard may be unavailable. */
   private void assignBatchTokens(Map<Integer, Operation> pending, BatchResult[] results) throws FailedAttempt, InterruptedException {
     List<Integer> indexes = new ArrayList<>(pending.keySet());
     if (results[indexes.get(0)] != null) {
@@ -304,6 +314,7 @@ public final class Client {
         continue;
       }
       try {
+        checkWindow(transaction, false);
         assignRecoveryToken(transaction);
       } catch (FailedAttempt failure) {
         if (failure.isRetryable) {
@@ -320,9 +331,10 @@ public final class Client {
   }
 
   private WriteResult sendTransaction(Transaction transaction) throws FailedAttempt, InterruptedException {
+    checkWindow(transaction, false);
     assignRecoveryToken(transaction);
     try {
-      return recordSuccess(transaction, parseDocument(sendCall("/v1/txn", transaction.startAttempt().toString(), ReadOptions.DEFAULT)));
+      return recordSuccess(transaction, parseDocument(sendCall("/v1/txn", transaction.startAttempt().toString(), ReadOptions.DEFAULT, List.of(transaction))));
     } catch (FailedAttempt failure) {
       failure.isRetryable |= transaction.recordFailure(failure.details);
       throw failure;
@@ -347,7 +359,8 @@ public final class Client {
     FailedAttempt callFailure = null;
     Iterator<JsonElement> documents = null;
     try {
-      documents = parseDocument(sendCall("/v1/batch", startBatchAttempt(pending.values()), readOptions)).getAsJsonArray("results").iterator();
+      documents = parseDocument(sendCall("/v1/batch", startBatchAttempt(pending.values()), readOptions, pending.values()))
+          .getAsJsonArray("results").iterator();
     } catch (FailedAttempt failure) {
       callFailure = failure;
     }
@@ -442,10 +455,20 @@ public final class Client {
     return isRejected ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
   }
 
-  /** Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs. */
   private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+    return sendCall(path, body, readOptions, List.of());
+  }
+
+  /** Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs. */
+  private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions, Collection<? extends Operation> operations)
+      throws FailedAttempt, InterruptedException {
     connectionLimit.acquire();
     try {
+      for (Operation operation : operations) { // That wait has no bound. The next attempt fails only the expired transactions of a batch.
+        if (operation instanceof Transaction transaction) {
+          checkWindow(transaction, true);
+        }
+      }
       return callCurrentEndpoint(path, body, readOptions);
     } finally {
       connectionLimit.release();

@@ -10,6 +10,7 @@ import java.util.UUID;
 /** Conditions and writes that apply atomically. Its request ID makes it apply once, however often it is committed. */
 public final class Transaction implements Operation {
   static final Set<String> REJECTION_CODES = Set.of("condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed");
+  static final Duration DEDUPLICATION_WINDOW = Duration.ofMinutes(10);
 
   final JsonObject document = new JsonObject();
   byte[] writtenKey;
@@ -17,6 +18,8 @@ public final class Transaction implements Operation {
   boolean requiresToken;
   boolean hasUnknownAttempt;
   private boolean hadUnknownAttempt;
+  /** The start of the first attempt that may have been applied. */
+  private long windowStartNanos;
 
   public Transaction() {
     this(UUID.randomUUID().toString());
@@ -108,8 +111,15 @@ public final class Transaction implements Operation {
     }
   }
 
+  boolean isWindowExpired() {
+    return hasUnknownAttempt && System.nanoTime() - windowStartNanos > DEDUPLICATION_WINDOW.toNanos();
+  }
+
   /** Returns the document to send. */
   JsonObject startAttempt() {
+    if (!hasUnknownAttempt) {
+      windowStartNanos = System.nanoTime();
+    }
     hadUnknownAttempt = hasUnknownAttempt;
     hasUnknownAttempt = true;
     document.addProperty("if_recovery_token", recoveryToken);
