@@ -196,3 +196,15 @@ func TestRemovalOfFencedGenerationIsRepeatedForAdmittedController(t *testing.T) 
 	f := returnRemovalOfAdmittedNode(t, controlpb.RoleController)
 	require.Equal(t, topology.NodeRemoved, f.state.Topology.FindNode(100).State)
 }
+
+func TestMaintenanceEndAloneResetsRecoverDelay(t *testing.T) {
+	f := startTestTerm(t)
+	f.state.Mode.UnplannedAsyncCount = 3
+	f.submitRequest(1, &twinkvv1.SetMaintenanceRequest{})
+	require.NotNil(t, f.proposed)
+	f.commitChange()
+	require.Zero(t, f.state.Mode.UnplannedAsyncCount)
+	require.False(t, f.state.Mode.Maintenance)
+	f.submitRequest(2, &twinkvv1.SetMaintenanceRequest{})
+	require.Nil(t, f.proposed)
+}

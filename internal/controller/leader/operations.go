@@ -81,6 +81,9 @@ func (l *Leader) planOperation(request proto.Message, actor string) (*controlpb.
 func (l *Leader) setMaintenance(enabled bool) (*controlpb.Change, string, error) {
 	next := l.state.Mode
 	switch {
+	case !enabled && !next.Maintenance && next.UnplannedAsyncCount > 0:
+		next.UnplannedAsyncCount = 0
+		return &controlpb.Change{Mode: metadata.EncodeMode(&next)}, "reset the wait before sync-recover", nil
 	case next.Maintenance == enabled:
 		return nil, fmt.Sprintf("maintenance is already set to %t", enabled), nil
 	case l.state.Stored.Roles.SwitchoverSite != nil:
