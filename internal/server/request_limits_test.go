@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -98,6 +99,23 @@ func TestReplayedRejectionHasHeader(t *testing.T) {
 		replayed = response.Header.Get("Twinkv-Replayed")
 	}
 	require.Equal(t, "true", replayed)
+}
+
+func TestReplayedBatchResultsHaveFlag(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	const document = `{"operations":[{"transaction":{"request_id":"applied","writes":[{"key":"a","value":"1"}]}},` +
+		`{"transaction":{"request_id":"rejected","conditions":[{"key":"b","version":5}],"writes":[{"key":"b","value":"1"}]}}]}`
+	for _, expected := range []any{nil, true} {
+		status, body := readResponse(t, sendRaw(t, node, fmt.Sprint("POST /v1/batch\nContent-Length: ", len(document)), document))
+		require.Equal(t, http.StatusOK, status, body)
+		var batch struct {
+			Results []struct{ Write, Error map[string]any }
+		}
+		require.NoError(t, json.Unmarshal([]byte(body), &batch))
+		require.Equal(t, "condition_failed", batch.Results[1].Error["code"])
+		require.Equal(t, []any{expected, expected}, []any{batch.Results[0].Write["replayed"], batch.Results[1].Error["replayed"]}, body)
+	}
 }
 
 func TestJSONBatchMayHaveManyWritesInEachTransaction(t *testing.T) {

@@ -51,9 +51,21 @@ type Error struct {
 
 // OperationResult has exactly one of its fields.
 type OperationResult struct {
-	Item  *Item        `json:"item,omitempty"`
-	Write *WriteResult `json:"write,omitempty"`
-	Error *Error       `json:"error,omitempty"`
+	Item  *Item             `json:"item,omitempty"`
+	Write *BatchWriteResult `json:"write,omitempty"`
+	Error *BatchError       `json:"error,omitempty"`
+}
+
+// BatchWriteResult adds the flag that a single write has in a header.
+type BatchWriteResult struct {
+	WriteResult
+	Replayed bool `json:"replayed,omitzero"`
+}
+
+// BatchError adds the flag that a single rejection has in a header.
+type BatchError struct {
+	Error
+	Replayed bool `json:"replayed,omitzero"`
 }
 
 // BatchResult answers a batch document.
@@ -132,9 +144,9 @@ func MakeBatchResult(operations []client.Operation, results []client.OperationRe
 	document := BatchResult{Results: make([]OperationResult, len(results))}
 	for index, result := range results {
 		if failure, failed := errors.AsType[*client.Error](result.Err); failed {
-			document.Results[index].Error = new(MakeError(failure))
+			document.Results[index].Error = &BatchError{MakeError(failure), failure.Replayed}
 		} else if operations[index].Transaction != nil {
-			document.Results[index].Write = new(WriteResult(result.Write))
+			document.Results[index].Write = &BatchWriteResult{WriteResult(result.Write), result.Write.Replayed}
 		} else {
 			document.Results[index].Item = new(MakeItem(result.Item))
 		}
