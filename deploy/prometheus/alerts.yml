@@ -76,6 +76,12 @@ groups:
         annotations:
           summary: Writes fail until the secondary site returns or an operator forces async.
 
+      - alert: TwinkvWritesHeld
+        expr: max by (job) (twinkv_cluster_writes_held) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: All writes fail until an operator runs `twinkv dr resume-writes`.
+
       - alert: TwinkvArbiterUnavailable
         expr: max by (job) (twinkv_cluster_arbiter_unavailable) == 1
         for: 1m

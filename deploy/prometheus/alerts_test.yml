@@ -13,6 +13,16 @@ tests:
         exp_samples: [{ labels: '{alertname="TwinkvNotInSync"}', value: 1 }]
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: [] }
 
+  - name: held writes are critical
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_writes_held{job="twinkv", instance="a"}', values: 0 1 0 }
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing", severity="critical"})'
+        eval_time: 1m
+        exp_samples: [{ labels: '{alertname="TwinkvWritesHeld"}', value: 1 }]
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: [] }
+
   - name: the loss of the primary site alerts from the secondary alone
     interval: 1m
     input_series:

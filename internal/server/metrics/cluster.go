@@ -25,6 +25,7 @@ func emitCluster(output emitter, status *twinkvv1.Status) {
 	output.emitFlag("cluster_promotion_ready", "Whether the secondary site could take over every shard alone.", status.PromotionReady)
 	output.emitFlag("cluster_sync_provable", "Whether the secondary site could prove sync without evidence.", status.SyncProvable)
 	output.emitFlag("cluster_async_blocked", "Whether the async policy or the arbiter blocks a switch.", status.AsyncBlocked)
+	output.emitFlag("cluster_writes_held", "Whether a promotion holds the writes of clients.", status.Settings.GetWritesHeld())
 	output.emitFlag("cluster_arbiter_unavailable", "Whether the cluster has an arbiter that is not known to be up.",
 		status.ArbiterHealth != "" && status.ArbiterHealth != controlpb.HealthUp)
 	output.emitGauge("cluster_version", "The cluster version.", float64(status.ClusterVersion))
