@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
@@ -82,7 +85,10 @@ func PurgeStores(dataDirectory string, cluster Cluster, isLossConfirmed bool) (d
 		fingerprint, _ := offline.ReadFingerprint(path) // An unreadable store matches no export.
 		storeErr := visitIdentity(path, func(identity raftlog.Identity) error {
 			if !isLossConfirmed {
-				if err := cluster.checkPurge(identity, fingerprint); err != nil {
+				switch err := cluster.checkPurge(identity, fingerprint); {
+				case status.Code(err) == codes.PermissionDenied:
+					return fmt.Errorf("the check of %s needs an operator's certificate: %w", path, err)
+				case err != nil:
 					return fmt.Errorf("%s may hold the only copy of an acknowledged write: %w\nTo delete it regardless, pass --confirm-data-loss CLUSTER_NAME", path, err)
 				}
 			}

@@ -2,13 +2,18 @@ package quarantine
 
 import (
 	"errors"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/raftlog"
 )
 
@@ -64,4 +69,18 @@ func TestRebuildIgnoresRemovedNodeWithSameName(t *testing.T) {
 	require.ErrorContains(t, cluster.CheckRebuild("a"), "does not show a as down")
 	cluster.Status.Nodes[0].Health = controlpb.HealthDown
 	require.NoError(t, cluster.CheckRebuild("a"))
+}
+
+func TestPurgeAdvisesNoDataLossFlagForRefusedCertificate(t *testing.T) {
+	directory, cluster := t.TempDir(), makeHealthyCluster()
+	path := datadir.MakeQuarantinePath(directory, time.Now())
+	require.NoError(t, os.Mkdir(path, 0o700))
+	_, err := PurgeStores(directory, cluster, false)
+	require.ErrorContains(t, err, "--confirm-data-loss")
+
+	cluster.CheckLosses = func(*twinkvv1.CheckPurgeRequest) error { return status.Error(codes.PermissionDenied, "role=node") }
+	_, err = PurgeStores(directory, cluster, false)
+	require.ErrorContains(t, err, "operator's certificate")
+	require.NotContains(t, err.Error(), "--confirm-data-loss")
+	require.DirExists(t, path)
 }
