@@ -20,6 +20,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -94,12 +95,17 @@ func openBucket(ctx context.Context, location string) (*bucketDirectory, error) 
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: secrets, Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), "us-east-1"), Transport: transport,
+		Creds: secrets, Secure: endpoint.Scheme == "https", Region: chooseRegion(endpoint), Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL=%.100q: %w", text, err)
 	}
 	return &bucketDirectory{context: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
+}
+
+// chooseRegion never returns an empty region, for which the library would ask the server for the bucket's location.
+func chooseRegion(endpoint *url.URL) string {
+	return cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1")
 }
 
 func (d *bucketDirectory) GetPath() string {

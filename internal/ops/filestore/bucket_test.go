@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -117,4 +118,14 @@ func TestKnownIssueThrottlingAbortsUpload(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
+}
+
+// The library replaces the host of an AWS endpoint with that of the region.
+func TestRegionDefaultsToThatOfEndpoint(t *testing.T) {
+	regional := &url.URL{Host: "s3.eu-west-1.amazonaws.com"}
+	t.Setenv("AWS_REGION", "")
+	require.Equal(t, "eu-west-1", chooseRegion(regional))
+	require.Equal(t, "us-east-1", chooseRegion(&url.URL{Host: "localhost:9000"}))
+	t.Setenv("AWS_REGION", "eu-north-1")
+	require.Equal(t, "eu-north-1", chooseRegion(regional))
 }
