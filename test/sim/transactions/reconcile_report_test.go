@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -25,6 +27,23 @@ func TestRetainedTransferIsNotCountedAsDropped(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, new(uint64(0)), summary.DescribeRun(d.ReadPlan().Report, nil).Dropped.DroppedWriteCount)
 		d.requireBalances(90, 110)
+	})
+}
+
+// The versions of the acknowledgment are not retained, but the promoted site could have finished an earlier attempt.
+func TestKnownIssueReportLeavesDroppedTransferUndecided(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		var transfer *call
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			transfer = d.startTransfer(0, 1, 10)
+			d.requireApplied(transfer)
+		})
+		d.requireBalances(100, 100)
+		report := d.ReadPlan().Report
+		require.Contains(t, report.PossiblyMissingStateIds, uint64(transfer.response.StateID))
+		hasSurvived, isDecided := decideSurvival(report, &payment{call: transfer})
+		require.False(t, isDecided && hasSurvived)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDecided, "the report does not decide the transfer") })
 	})
 }
 
