@@ -8,4 +8,6 @@
 
 **Fix.** It follows the bases of the newest backup, and omits a branch whose own base is present. Object storage has no lock that could exclude the overlap.
 
-**Test.** `TestChainFollowsNewestBranch`.
+**A regression.** A model-run test found that `backup verify` then passed a damaged backup on an omitted branch. It now compares those files with their checksums.
+
+**Test.** `TestChainFollowsNewestBranch` and `TestVerifyReadsOmittedBranch`.

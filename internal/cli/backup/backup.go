@@ -131,21 +131,39 @@ func expandPaths(ctx context.Context, paths []string) (expanded []string, _ erro
 	return expanded, nil
 }
 
-// openBackups skips the paths in which no backup has finished, so that a running or killed backup does not break
+// isEmptyMatch reports whether path is an empty directory that DIRECTORY/* may have matched, such as lost+found or that of a failed
+// backup. A shell leaves no trace of the pattern, except that the paths have one parent.
+func isEmptyMatch(ctx context.Context, path string, arguments []string) bool {
+	isMatch := slices.ContainsFunc(arguments, func(other string) bool {
+		isCandidate := strings.HasSuffix(other, "/*") || other != path && !filestore.IsObjectPath(other)
+		return isCandidate && filestore.JoinPath(other, "..") == filestore.JoinPath(path, "..")
+	})
+	for range filestore.IterateEntries(ctx, path) { // An absent local directory yields an error.
+		return false
+	}
+	return isMatch
+}
+
+// openBackups skips the paths in which no backup has finished, so that a running, failed or killed backup does not break
 // DIRECTORY/*. The caller closes the results, even after an error.
-func openBackups(command *cobra.Command, paths []string, identities agefile.Identities) (backups []*backup.Backup, err error) {
-	if paths, err = expandPaths(command.Context(), paths); err != nil {
+func openBackups(command *cobra.Command, arguments []string, identities agefile.Identities) (backups []*backup.Backup, _ error) {
+	ctx := command.Context()
+	paths, err := expandPaths(ctx, arguments)
+	if err != nil {
 		return nil, err
 	}
 	for index, path := range paths {
-		opened, err := openBackup(command.Context(), path, identities)
-		if hasOthers := len(backups) > 0 || index < len(paths)-1; errors.Is(err, backup.ErrUnfinished) && hasOthers {
+		opened, err := openBackup(ctx, path, identities)
+		switch hasOthers := len(backups) > 0 || index < len(paths)-1; {
+		case err == nil:
+			backups = append(backups, opened)
+		case hasOthers && errors.Is(err, backup.ErrUnfinished):
 			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: %v.\n", path, backup.ErrUnfinished)
-			continue
-		} else if err != nil {
+		case hasOthers && errors.Is(err, fs.ErrNotExist) && isEmptyMatch(ctx, path, arguments):
+			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: the directory is empty.\n", path)
+		default:
 			return backups, err
 		}
-		backups = append(backups, opened)
 	}
 	return backups, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/ops/filestore"
@@ -51,11 +52,15 @@ func Verify(ctx context.Context, backups []*Backup, options Options) (*Summary, 
 	if _, err := readSourceVersion(whole.backups[0].directory, whole.getNewest().ClusterID); err != nil {
 		return nil, err
 	}
+	branches := slices.DeleteFunc(slices.Clone(backups), func(backup *Backup) bool { return slices.Contains(whole.backups, backup) })
 	partialErrors := make([]error, whole.getNewest().ShardCount)
 	_, err = options.runShards(ctx, "verified", whole.getNewest().ShardCount, func(ctx context.Context, shard int) (Totals, error) {
 		if err := whole.checkRewinds(shard, nil); errors.Is(err, ErrPartialTransactions) {
 			partialErrors[shard] = err
 		} else if err != nil {
+			return Totals{}, err
+		}
+		if err := checkStoredFiles(branches, shard); err != nil {
 			return Totals{}, err
 		}
 		// A whole copy of the shard hides the earlier files from the newest snapshot, but not from earlier ones.
@@ -115,14 +120,19 @@ func VerifyChecksums(ctx context.Context, backups []*Backup, options Options) (*
 	}
 	newest := whole.getNewest()
 	_, err = options.runShards(ctx, "verified", newest.ShardCount, func(_ context.Context, shard int) (Totals, error) {
-		for _, backup := range backups {
-			if err := backup.useFile(shard, shardFile.checkStoredBytes); err != nil {
-				return Totals{}, err
-			}
-		}
-		return newest.Shards[shard].Totals, nil
+		return newest.Shards[shard].Totals, checkStoredFiles(backups, shard)
 	})
 	return &newest.Summary, cmp.Or(err, newest.checkWholeSnapshot(whole.snapshot.Epoch))
+}
+
+// checkStoredFiles compares the file of shard in each of backups with its checksum.
+func checkStoredFiles(backups []*Backup, shard int) error {
+	for _, backup := range backups {
+		if err := backup.useFile(shard, shardFile.checkStoredBytes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkSuccessor fails unless an incremental backup of next's cluster and generation can continue b.

@@ -182,6 +182,17 @@ func TestChainFollowsNewestBranch(t *testing.T) {
 	require.Equal(t, []*Backup{full, third, fifth}, selected.backups)
 }
 
+func TestVerifyReadsOmittedBranch(t *testing.T) {
+	revisions := &adminpb.CopySummary{Content: contentRevisions}
+	branch := writeLayer(t, 1, 2, revisions, &adminpb.Item{Key: []byte("key"), Version: 1, Epoch: 2})
+	backups := []*Backup{writeLayer(t, 0, 1, &adminpb.CopySummary{}), branch, writeLayer(t, 1, 3, revisions)}
+	_, err := Verify(t.Context(), backups, Options{Concurrency: 1})
+	require.NoError(t, err)
+	require.NoError(t, branch.directory.RemoveFiles(makeShardFileName(0, false)))
+	_, err = Verify(t.Context(), backups, Options{Concurrency: 1})
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
 func TestUnchangedKeyMustBeInTheBase(t *testing.T) {
 	unchanged := &adminpb.Item{Key: []byte("key"), Version: 2, Kind: adminpb.ItemKind_ITEM_KIND_UNCHANGED}
 	whole, err := makeChain([]*Backup{

@@ -37,6 +37,16 @@ func TestPathWithoutBackupIsRefused(t *testing.T) {
 	require.Empty(t, entries)
 }
 
+func TestEmptyDirectoryBesideBackupsBreaksNoChain(t *testing.T) {
+	f, root := startFixture(t), t.TempDir()
+	fullPath, emptyPath := filepath.Join(root, "full"), filepath.Join(root, "lost+found")
+	f.RunCommand("backup", fullPath)
+	f.RequireRefusal(2, "no such file", "backup", "verify", fullPath, emptyPath)
+	require.NoError(t, os.Mkdir(emptyPath, 0o700))
+	f.RunCommand("backup", "verify", fullPath, emptyPath)
+	f.RunCommand("backup", "verify", root+"/*")
+}
+
 func TestPruneKeepsLastRestorableChain(t *testing.T) {
 	f, root := startFixture(t), t.TempDir()
 	f.writeKeys("a/", 20, 10)
