@@ -11,3 +11,9 @@
 **Test.** `TestRandomSalvagesAfterCrash` failed in 6 of 8 seeds without the fix, and passes 200 with it. `TestSalvageListsWritesAfterSkippedAbort`, `TestSalvageFailsRetryOfSkippedHome`, `TestSalvageListsJobAfterSkippedEntry` and `TestSalvageSkipsReapplicationAfterSkippedEntry` each have one case.
 
 **Cost.** Longer listings, and more retries that fail with `partly_reverted`.
+
+## Regressions of the fix
+
+A model-run independent test found each of these.
+
+**A later job deleted intact keys.** A revert of one unrelated key followed the skipped entry, and the salvage deleted 50 of 50 balances that were written after it. Every later job was abandoned, which made all later reads fail. Now a job runs unless its footprint overlaps, and otherwise adds that to the skipped one (`TestSalvageKeepsWritesAfterJob`). A job with an unreadable part or input is still abandoned.

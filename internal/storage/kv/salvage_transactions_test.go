@@ -148,3 +148,36 @@ func TestSalvageSkipsReapplicationAfterSkippedEntry(t *testing.T) {
 	f.applyData(encodeReapplication(makeReapplication(1, "id", command.ReapplicationRules{})))
 	require.Contains(t, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), unwrittenPrefix+`key "a"`)
 }
+
+func TestSalvageKeepsWritesAfterJob(t *testing.T) {
+	for prefix, isSkipped := range map[string]bool{"a": false, "": true} {
+		f := newStepFixture(t)
+		f.writeKey("reverted", "a2", "1")
+		f.writeKey("", "lost", "1")
+		debit, appliedCount := f.prepareWrites(makeDebit("lost", 1)), len(f.log)
+		f.applyStep(makeCommit(debit))
+		f.sendJobCommand(&command.JobCommand{Operation: command.JobBegin, ID: 1, Kind: command.JobRewind, Prefix: []byte(prefix)})
+		f.epoch++
+		writer := &command.JobWriter{ID: 1}
+		f.stageParts(writer, f.makePart("a", "restored"), f.makePart("a1", "restored"))
+		require.Equal(t, command.StatusJobRunning, f.sendJobCommand(writer.MakeCommit()).Status)
+		require.Equal(t, command.StatusShardLocked, f.writeKey("", "refused", "1").Status)
+		for f.sendOperation(command.JobStep, writer.ID) == command.StatusJobRunning {
+		}
+		f.writeKey("reverted", "a2", "1")
+		f.writeKey("", "a1", "dependent")
+		credit := command.Command{RequestID: []byte("id"), Writes: []command.Write{makeCredit("balance", 5)}}
+		require.Equal(t, command.StatusApplied, f.applyData(command.AppendCommand(nil, &credit)).Status)
+
+		expectedLoss, expectedValues := []string{`key "lost"`}, []string{"restored", "dependent", "", "5"}
+		unwrittenKeys := []string{"lost"}
+		if isSkipped {
+			expectedValues, unwrittenKeys = []string{"", "", "", "5"}, []string{"a", "a1", "a2", "lost", "refused"}
+		}
+		for _, key := range unwrittenKeys {
+			expectedLoss = append(expectedLoss, unwrittenPrefix+`key "`+key+`"`)
+		}
+		require.ElementsMatch(t, expectedLoss, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), "prefix=%q", prefix)
+		require.Equal(t, expectedValues, []string{f.readText("a"), f.readText("a1"), f.readText("refused"), f.readText("balance")}, "prefix=%q", prefix)
+	}
+}

@@ -6,9 +6,10 @@ import (
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
-// footprintKeys are the keys of some values of command.Footprint, as unmerged ranges.
+// footprintKeys are the keys of some values of command.Footprint, as unmerged ranges, and their request IDs.
 type footprintKeys struct {
 	written, read, unlocked recordloss.Loss
+	requestIDs              [][]byte
 	// isIncomplete is set if an unknown intent or part may write further keys.
 	isIncomplete bool
 }
@@ -21,6 +22,7 @@ func listFootprintKeys(footprint command.Footprint) (keys footprintKeys) {
 func (k *footprintKeys) addFootprint(footprint command.Footprint) {
 	k.written, k.read = appendKeyRanges(k.written, footprint.WrittenKeys), appendKeyRanges(k.read, footprint.ReadKeys)
 	k.unlocked = appendKeyRanges(k.unlocked, footprint.UnlockedKeys)
+	k.requestIDs = append(append(k.requestIDs, footprint.RecordedRequestIDs...), footprint.OtherRequestIDs...)
 	k.isIncomplete = k.isIncomplete || footprint.IsUnbounded
 }
 

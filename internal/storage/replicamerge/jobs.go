@@ -58,6 +58,9 @@ func (k *footprintKeys) addPart(kind command.JobKind, data []byte) {
 		for index := range part.Writes {
 			decoded.Writes = append(decoded.Writes, part.Writes[index].Write)
 		}
+		for index := range part.Requests {
+			k.requestIDs = append(k.requestIDs, part.Requests[index].RequestID)
+		}
 	}
 	if footprint := decoded.ComputeFootprint(); !footprint.IsUnbounded {
 		k.addFootprint(footprint)
@@ -90,6 +93,10 @@ func (m *Merger) listRemainingKeys(job *staging.Job) (keys footprintKeys, _ erro
 	return keys, nil
 }
 
+func listPrefixKeys(job *staging.Job) recordloss.Loss {
+	return recordloss.Loss{recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindData, []byte(job.Prefix)))}
+}
+
 // abandonJob ends a job that other replicas may have installed. isPending says that the target has not.
 func (m *Merger) abandonJob(job staging.Job, isPending bool) error {
 	keys, err := m.listRemainingKeys(&job)
@@ -97,7 +104,7 @@ func (m *Merger) abandonJob(job staging.Job, isPending bool) error {
 		return err
 	}
 	if keys.isIncomplete {
-		keys.written = recordloss.Loss{recordloss.MakePrefixRange(recordloss.MakeKey(schema.KindData, []byte(job.Prefix)))}
+		keys.written = listPrefixKeys(&job)
 	}
 	m.shard.RejectJob(job)
 	if !isPending {

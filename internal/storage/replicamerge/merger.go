@@ -32,6 +32,8 @@ type Merger struct {
 
 	state *PartialState
 	shard Shard
+	// pending has the entries that follow the target's applied one.
+	pending []raft.Entry
 	// lastCommandIndex is that of the last normal entry, or zero.
 	lastCommandIndex base.LogIndex
 	// lastReleaseIndex is that of the last entry that can end a hold between reapplied parts, or zero.
@@ -99,6 +101,7 @@ func (m *Merger) getIndex(source *Source) base.LogIndex {
 // mergeSources ends with the state after pending, which follow the target's applied entry.
 func (m *Merger) mergeSources(sources []*Source, pending []raft.Entry) error {
 	applied := m.target.GetApplied()
+	m.pending = pending
 	for _, source := range sources {
 		source.unusable = source.Unreadable.Subtract(source.Readable)
 		if source.IsAdvancing || source.HasEntry(applied) {

@@ -19,55 +19,111 @@ type skippedFootprint struct {
 	keys recordloss.Loss
 	// hasRequestID is nil until the first entry is skipped.
 	hasRequestID map[string]bool
+	// lockEndIndex is that of the last entry that a skipped job may have refused with command.StatusShardLocked.
+	lockEndIndex base.LogIndex
+	// hasJob is set by a skipped job, whose rewinds may change the answer to any retry.
+	hasJob bool
 }
 
-func (s *skippedFootprint) overlapsFootprint(footprint command.Footprint) bool {
-	keys := listFootprintKeys(footprint)
-	isSkipped := func(requestID []byte) bool { return s.hasRequestID[string(requestID)] }
-	return footprint.ReadsShardState || footprint.IsUnbounded ||
-		len(recordloss.Merge(keys.written, keys.read, keys.unlocked).Intersect(s.keys)) > 0 ||
-		slices.ContainsFunc(footprint.RecordedRequestIDs, isSkipped) || slices.ContainsFunc(footprint.OtherRequestIDs, isSkipped)
+func (s *skippedFootprint) overlapsKeys(keys footprintKeys) bool {
+	return keys.isIncomplete || len(recordloss.Merge(keys.written, keys.read, keys.unlocked).Intersect(s.keys)) > 0 ||
+		slices.ContainsFunc(keys.requestIDs, func(requestID []byte) bool { return s.hasRequestID[string(requestID)] })
+}
+
+// dependsOnSkippedEntry takes the keys of entry.
+func (m *Merger) dependsOnSkippedEntry(entry *raft.Entry, keys footprintKeys) (bool, error) {
+	mayBeLocked := entry.Index <= m.skipped.lockEndIndex && len(keys.written)+len(keys.read)+len(keys.requestIDs) > 0
+	if isDependent := mayBeLocked || m.skipped.overlapsKeys(keys); isDependent || !m.skipped.hasJob {
+		return isDependent, nil
+	}
+	for _, requestID := range keys.requestIDs {
+		if records, err := m.state.listRecords(m.shard.ListRequestSlots(requestID)); len(records) > 0 || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // skipDependentCommand skips decoded, the command in entry, if it may depend on a skipped entry.
 func (m *Merger) skipDependentCommand(entry *raft.Entry, decoded *command.Command) (isSkipped bool, _ error) {
-	if m.skipped.hasRequestID == nil || entry.Kind != raft.EntryNormal {
-		return false, nil
-	}
-	footprint := decoded.ComputeFootprint()
 	switch {
-	case !m.skipped.overlapsFootprint(footprint):
+	case m.skipped.hasRequestID == nil || entry.Kind != raft.EntryNormal:
 		return false, nil
 	case len(decoded.Steps) > 0:
 		return true, m.resolveRefusedSteps(entry, decoded, true)
-	case decoded.Job != nil: // A job that has left staging.PhaseStaging has locked its keys before the first skipped entry.
-		if job, isBegun := m.shard.GetJobs().FindJob(decoded.Job.ID); isBegun && job.Phase == staging.PhaseStaging {
-			return true, m.abandonJob(job, true)
-		}
-		return false, nil
+	case decoded.Job != nil:
+		return m.skipDependentJob(entry, decoded.Job)
 	case decoded.Imports != nil, decoded.Reapplication != nil && decoded.Reapplication.IsDryRun:
 		// These write no key. A retry would execute again without an import, and a dry run can end a hold of the writes.
 		return false, nil
 	}
-	m.addSkippedFootprints(listFootprintKeys(footprint), footprint)
+	footprint := decoded.ComputeFootprint()
+	keys := listFootprintKeys(footprint)
+	if isDependent, err := m.dependsOnSkippedEntry(entry, keys); err != nil || !isDependent && !footprint.ReadsShardState {
+		return false, err
+	}
+	m.addSkippedKeys(keys)
 	if len(decoded.RequestID) > 0 {
 		m.failRetries(entry, decoded.RequestID, command.ComputeFingerprint(entry.Data))
 	}
 	return true, nil
 }
 
-// addSkippedFootprints takes the footprints of one skipped entry, and their keys.
-func (m *Merger) addSkippedFootprints(keys footprintKeys, footprints ...command.Footprint) {
+// skipDependentJob rejects the job that c starts, if that may depend on a skipped entry. A job that has left
+// staging.PhaseStaging has locked its keys before any skipped entry with one of them.
+func (m *Merger) skipDependentJob(entry *raft.Entry, c *command.JobCommand) (isSkipped bool, _ error) {
+	job, isBegun := m.shard.GetJobs().FindJob(c.ID)
+	if !isBegun || job.Phase != staging.PhaseStaging || !c.Operation.MayLock() {
+		return false, nil
+	}
+	keys, err := m.listRemainingKeys(&job)
+	if err != nil {
+		return false, err
+	}
+	if keys.isIncomplete { // An unknown part may have any request ID.
+		return true, m.abandonJob(job, true)
+	}
+	inputs := keys
+	if job.Kind == command.JobRewind { // An intent on any key with its prefix refuses the start.
+		inputs.read = listPrefixKeys(&job)
+	}
+	if isDependent, err := m.dependsOnSkippedEntry(entry, inputs); err != nil || !isDependent && job.Kind == command.JobRewind {
+		return false, err
+	}
+	m.shard.RejectJob(job)
+	lastIndex, isDecided := m.findLastJobEntry(job.ID)
+	if !isDecided { // The job may still be prepared.
+		keys.read = append(keys.read, listPrefixKeys(&job)...)
+	}
+	m.addSkippedKeys(keys)
+	m.skipped.lockEndIndex, m.skipped.hasJob = max(m.skipped.lockEndIndex, lastIndex), true
+	return true, nil
+}
+
+// findLastJobEntry returns the index of the last pending entry that can start, continue or end the lock of the job with id.
+// isDecided is set if a commit or an abort is among those entries.
+func (m *Merger) findLastJobEntry(id command.JobID) (lastIndex base.LogIndex, isDecided bool) {
+	var decoded command.Command
+	for _, entry := range m.pending {
+		operation := command.GetJobOperation(entry.Data)
+		affectsLock := entry.Kind == raft.EntryNormal && (operation.MayRunStep() || operation == command.JobAbort)
+		if affectsLock && command.DecodeCommand(entry.Data, &decoded) == nil && decoded.Job.ID == id {
+			lastIndex, isDecided = entry.Index, isDecided || operation == command.JobCommit || operation == command.JobAbort
+		}
+	}
+	return lastIndex, isDecided
+}
+
+// addSkippedKeys takes the keys of one skipped entry or job.
+func (m *Merger) addSkippedKeys(keys footprintKeys) {
 	written := recordloss.Merge(keys.listPossibleWrites())
 	m.skipped.keys = recordloss.Merge(m.skipped.keys, written, keys.read, keys.unlocked)
 	m.omissions = append(m.omissions, markUnwritten(written)...)
 	if m.skipped.hasRequestID == nil {
 		m.skipped.hasRequestID = map[string]bool{}
 	}
-	for _, footprint := range footprints {
-		for _, requestID := range slices.Concat(footprint.RecordedRequestIDs, footprint.OtherRequestIDs) {
-			m.skipped.hasRequestID[string(requestID)] = true
-		}
+	for _, requestID := range keys.requestIDs {
+		m.skipped.hasRequestID[string(requestID)] = true
 	}
 }
 

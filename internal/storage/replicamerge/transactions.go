@@ -95,7 +95,7 @@ func (m *Merger) resolveRefusedSteps(entry *raft.Entry, decoded *command.Command
 		m.shard.AssumeIntent() // Each later command must then look for locks, and fail.
 		return nil
 	}
-	m.addSkippedFootprints(described.keys, described.footprints...)
+	m.addSkippedKeys(described.keys)
 	for index, step := range described.steps {
 		for _, requestID := range described.footprints[index].RecordedRequestIDs {
 			if step.Rejection != nil {
