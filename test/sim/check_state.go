@@ -232,6 +232,10 @@ func listCountedMembers(sender *Process, site base.SiteID) (members []uint32) {
 	for _, id := range committed.Nodes {
 		members = append(members, uint32(id))
 	}
+	union := slices.Compact(slices.Sorted(slices.Values(slices.Concat(members, stored.GetNodes()))))
+	if changeCount := 2*len(union) - len(members) - len(stored.GetNodes()); changeCount > 1 {
+		return stored.GetNodes() // The majorities of such sets need not intersect.
+	}
 	return members
 }
 

@@ -1,12 +1,12 @@
 // Package resolve turns host names into IP addresses, so that a slow or failed name server delays only the first use of a name.
 //
 // A lookup belongs to the process, and outlives the dial that started it. Later dials wait briefly for a current answer, and
-// otherwise use the previous one. Only the answer that a name does not exist discards its addresses.
+// otherwise use the previous one. Only other addresses replace it: package net also reports an absent name if the query
+// of one address family or search domain has failed, and the handshake refuses a stranger at an outdated address.
 package resolve
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -25,26 +25,8 @@ const (
 
 // Default is the process's cache of the system's resolver.
 var Default = NewCache(func(host string) ([]netip.Addr, error) {
-	return lookUpAddresses(net.DefaultResolver, &net.Resolver{StrictErrors: true}, host)
+	return net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
 })
-
-// lookUpAddresses confirms an absent name with strictResolver, which has StrictErrors. Without that, a lookup reports an absent
-// name although its query for one address family or search domain has failed. With it, that failure discards the other answers.
-// Each family needs its own lookup, because even then a later empty answer replaces the error of the other family.
-func lookUpAddresses(resolver, strictResolver *net.Resolver, host string) ([]netip.Addr, error) {
-	addresses, err := resolver.LookupNetIP(context.Background(), "ip", host)
-	for _, network := range []string{"ip4", "ip6"} {
-		if isNameAbsent(err) {
-			addresses, err = strictResolver.LookupNetIP(context.Background(), network, host)
-		}
-	}
-	return addresses, err
-}
-
-func isNameAbsent(err error) bool {
-	dnsError, isDNSError := errors.AsType[*net.DNSError](err)
-	return isDNSError && dnsError.IsNotFound
-}
 
 // Cache is safe for concurrent use. It never forgets a name, of which a cluster has at most a few for each node ID.
 type Cache struct {
@@ -191,7 +173,7 @@ func (c *Cache) startLookup(host string) entry {
 func (c *Cache) finishLookup(state *entry, addresses []netip.Addr, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil || state.addresses == nil || isNameAbsent(err) {
+	if err == nil || state.addresses == nil {
 		state.addresses, state.err = addresses, err
 	}
 	if err == nil {

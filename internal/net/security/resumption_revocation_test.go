@@ -28,6 +28,10 @@ func connectPeers(t *testing.T, listener net.Listener, peers [2]*security.Creden
 	dialed, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
+	for err == nil && accepted.RemoteAddr().String() != dialed.LocalAddr().String() { // Another test may still dial this port.
+		_ = accepted.Close()
+		accepted, err = listener.Accept()
+	}
 	require.NoError(t, err)
 	conns[dialerIndex] = peers[dialerIndex].GetConfigSource().NewClientConn(dialed, address)
 	conns[acceptorIndex] = peers[acceptorIndex].NewServerConn(accepted)

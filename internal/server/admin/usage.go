@@ -52,7 +52,32 @@ func (s *Service) measureUsage(ctx context.Context, request *twinkvv1.GetUsageRe
 		}
 		parts = append(parts, result.value)
 	}
-	return mergeUsages(len(current.Layouts), limit, parts...), nil
+	merged := mergeUsages(len(current.Layouts), limit, parts...)
+	nameExpectedLeaders(current, merged)
+	return merged, nil
+}
+
+// nameExpectedLeaders gives each hot entry without a node the first node of its shard's layout that has answered.
+func nameExpectedLeaders(current *topology.Topology, usage *twinkvv1.Usage) {
+	findLeader := func(shard uint32) string {
+		for _, id := range current.Layouts[shard] {
+			node := current.FindNode(id)
+			if node != nil && slices.ContainsFunc(usage.Nodes, func(n *twinkvv1.NodeUsage) bool { return n.Name == node.Name && n.Error == "" }) {
+				return node.Name
+			}
+		}
+		return ""
+	}
+	for _, shard := range usage.HotShards {
+		if shard.Node == "" {
+			shard.Node = findLeader(shard.Shard)
+		}
+	}
+	for _, key := range usage.HotKeys {
+		if key.Node == "" {
+			key.Node = findLeader(key.Shard)
+		}
+	}
 }
 
 func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topology, limit uint32) (*twinkvv1.Usage, error) {
@@ -65,11 +90,18 @@ func (s *Service) measureLocalUsage(ctx context.Context, current *topology.Topol
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	self, sizes, report := s.options.Self, s.sizes.listSizes(ctx, ledShards), s.options.Sampler.ComputeReport(time.Now())
+	// The home of a multi-tag transaction reports its writes in shards that other nodes lead.
+	nameNode := func(shard uint32, rate *twinkvv1.RequestRate) string {
+		if rate.GetWritesPerSecond() > 0 && int(shard) < len(current.Layouts) && !slices.Contains(ledShards, base.ShardID(shard)) {
+			return ""
+		}
+		return self.Name
+	}
 	for _, shard := range report.Shards {
-		shard.Node = self.Name
+		shard.Node = nameNode(shard.Shard, shard.Rate)
 	}
 	for _, key := range report.Keys {
-		key.Node = self.Name
+		key.Node = nameNode(key.Shard, key.Rate)
 	}
 	for _, size := range sizes {
 		size.Node = self.Name

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -109,4 +110,33 @@ func TestDashboardShowsAHotKeyAsTextAndReportsADeadNode(t *testing.T) {
 	document := waitForPageText(f.Context, t, "http://"+f.FindServer("west-1").HTTPAddress,
 		`>"account-4711&lt;img src=x&gt;\x1b[2J\n\xff\u202e"</code>`, "no answer from west-2.", "Compaction debt")
 	require.NotContains(t, document, "\u202e")
+}
+
+func TestTopNamesLeaderOfHotShardBesideTransfers(t *testing.T) {
+	f := e2e.Start(t, devcluster.Options{NodeCount: 8, ControllersPerSite: 1})
+	f.WaitUntilSettled()
+	connected := f.ConnectClient()
+	var accountKey []byte
+	for index := 0; accountKey == nil || connected.ComputeShard(accountKey) != 1; index++ {
+		accountKey = []byte("{hot" + strconv.Itoa(index) + "}")
+	}
+	homeKey := accountKey
+	for index := 0; connected.ComputeShard(homeKey) != 0; index++ {
+		homeKey = []byte("{a" + strconv.Itoa(index) + "}")
+	}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		for range 20 {
+			_, err := connected.Commit(f.Context, &client.Transaction{Writes: []client.Write{{Key: homeKey}, {Key: accountKey}}})
+			require.NoError(collect, err)
+		}
+		usage, leaders := e2e.RunJSON[*twinkvv1.Usage](f, "top", "--limit", "100"), map[uint32]string{}
+		for _, size := range usage.LargestShards {
+			leaders[size.Shard] = size.Node
+		}
+		require.NotEqual(collect, leaders[0], leaders[1])
+		require.Len(collect, usage.HotShards, 2)
+		for _, shard := range usage.HotShards {
+			require.Equal(collect, leaders[shard.Shard], shard.Node)
+		}
+	}, e2e.Timeout, usagePollInterval)
 }
