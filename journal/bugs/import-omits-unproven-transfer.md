@@ -11,3 +11,5 @@
 **Test.** `TestUnprovenWritesIncludeEveryKindOfWrite`.
 
 **Cost.** None. The commit of a job is listed without its keys.
+
+**Regression of the fix.** A model-run independent test found 6 of 12 to 21 listed transfers present after the import, although the report called them not imported. Their prepares were retained, so the protocol found all votes and committed them. The import cannot know that outcome, so such a part now has `undecided`, and the summary counts it separately (`TestSummaryCountsUndecidedPartsSeparately`).

@@ -1199,8 +1199,11 @@ type UnprovenWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The version that its acknowledgment would have had.
-	Version       uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Transaction   *Transaction `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Version     uint64       `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Transaction *Transaction `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// Set for a part of a multi-tag transaction whose prepare is imported without its commit. The cluster commits or aborts it
+	// after the import, so only its keys tell whether it is present.
+	Undecided     bool `protobuf:"varint,4,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1257,13 @@ func (x *UnprovenWrite) GetTransaction() *Transaction {
 		return x.Transaction
 	}
 	return nil
+}
+
+func (x *UnprovenWrite) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
 }
 
 var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
@@ -1391,11 +1401,12 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\x12\x1d\n" +
 	"\n" +
 	"loss_token\x18\a \x01(\tR\tlossToken\x124\n" +
-	"\bunproven\x18\x14 \x03(\v2\x18.twinkv.v1.UnprovenWriteR\bunproven\"y\n" +
+	"\bunproven\x18\x14 \x03(\v2\x18.twinkv.v1.UnprovenWriteR\bunproven\"\x97\x01\n" +
 	"\rUnprovenWrite\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
-	"\vtransaction\x18\x03 \x01(\v2\x16.twinkv.v1.TransactionR\vtransactionB_\n" +
+	"\vtransaction\x18\x03 \x01(\v2\x16.twinkv.v1.TransactionR\vtransaction\x12\x1c\n" +
+	"\tundecided\x18\x04 \x01(\bR\tundecidedB_\n" +
 	"\x1bcom.github.puvela.twinkv.v1B\rRecoveryProtoP\x01Z/github.com/puvela/twinkv/api/twinkv/v1;twinkvv1b\x06proto3"
 
 var (

@@ -48,6 +48,8 @@ type unprovenLister struct {
 	shard base.ShardID
 	// table is nil if it is unreadable.
 	table *transaction.Table
+	// provenVersion is below that of every unproven entry, and at least that of every other.
+	provenVersion base.Version
 	// intents has those of the prepares in the log, and isListed the attempts in writes.
 	intents  map[transaction.AttemptID]*transaction.Intent
 	isListed map[transaction.AttemptID]bool
@@ -60,6 +62,9 @@ func listUnprovenWrites(shard base.ShardID, table *transaction.Table, entries []
 	l := unprovenLister{shard: shard, table: table, intents: map[transaction.AttemptID]*transaction.Intent{}, isListed: map[transaction.AttemptID]bool{}}
 	for _, entry := range entries {
 		isUnproven := entry.Index > lastIndex
+		if entry.Index == lastIndex+1 {
+			l.provenVersion = base.ComputeVersion(entry.Term, entry.Index) - 1
+		}
 		if entry.Kind != raft.EntryNormal || !isUnproven && !command.HasSteps(entry.Data) {
 			continue
 		}
@@ -99,7 +104,7 @@ func (l *unprovenLister) addCommand(decoded *command.Command, version base.Versi
 	l.addWrite(decoded, version)
 }
 
-// addSteps lists a part for its prepare or its commit. Without the commit, the protocol may abort the retained intent.
+// addSteps lists a part for its prepare or its commit. Without the commit, the protocol may commit or abort the retained intent.
 func (l *unprovenLister) addSteps(data []byte, version base.Version, isUnproven bool) error {
 	steps, err := transaction.DecodeSteps(data, nil)
 	if err != nil {
@@ -120,8 +125,10 @@ func (l *unprovenLister) addSteps(data []byte, version base.Version, isUnproven 
 		case len(footprint.WrittenKeys)+len(footprint.ReadKeys) > 0:
 			l.isListed[step.Attempt] = true
 			l.addWrite(&command.Command{RequestID: intent.RequestID, Conditions: intent.Conditions, Writes: intent.Writes}, intent.Version)
+			l.writes[len(l.writes)-1].Undecided = intent.Version <= l.provenVersion
 		case intent == nil && l.table == nil && step.Outcome == transaction.OutcomeCommit:
 			l.addWrite(&command.Command{}, version)
+			l.writes[len(l.writes)-1].Undecided = true
 		}
 	}
 	return nil

@@ -44,10 +44,13 @@ func TestUnprovenWritesIncludeEveryKindOfWrite(t *testing.T) {
 			for _, written := range write.Transaction.Writes {
 				line += " " + string(written.Key)
 			}
+			if write.Undecided {
+				line += " undecided"
+			}
 			lines = append(lines, line)
 		}
 		return lines
 	}
-	require.Equal(t, []string{"4 id-put put", "2 id-committed committed", "7 id-prepared prepared", "11  reapplied", "12 "}, describeWrites(&transaction.Table{}))
-	require.Contains(t, describeWrites(nil), "9 ", "the commit of an unreadable intent")
+	require.Equal(t, []string{"4 id-put put", "2 id-committed committed undecided", "7 id-prepared prepared", "11  reapplied", "12 "}, describeWrites(&transaction.Table{}))
+	require.Contains(t, describeWrites(nil), "9  undecided", "the commit of an unreadable intent")
 }

@@ -32,7 +32,17 @@ func explainRejections(report *twinkvv1.ShardRecoveryReport) (text string) {
 		text += fmt.Sprintf(" %d shards keep writes above their last_committed_version, which no given disk knows to have committed. "+
 			"Check those: their callers may have been told not-applied.", unprovenCount)
 	}
-	if count := len(report.Unproven); count > 0 {
+	undecidedCount := 0
+	for _, write := range report.Unproven {
+		if write.Undecided {
+			undecidedCount++
+		}
+	}
+	if undecidedCount > 0 {
+		text += fmt.Sprintf(" %d parts of multi-tag transactions are imported without their outcome, and the cluster will commit or abort them. "+
+			"The JSON report marks them as undecided; read their keys before you repeat any.", undecidedCount)
+	}
+	if count := len(report.Unproven) - undecidedCount; count > 0 {
 		text += fmt.Sprintf(" %d unproven transactions on the disks of removed nodes are not imported. "+
 			"Each may have been acknowledged or rejected; the JSON report lists them.", count)
 	}
