@@ -15,11 +15,15 @@ func (n *Node) checkDiskSpace() {
 	if n.options.GetDiskUsage != nil {
 		usage = n.options.GetDiskUsage()
 	}
-	previous := n.partition.GetStorageHealth().SpaceLevel
-	usage.ReserveSpace(n.partition.GetReservedSize(), previous)
+	previous, reservedSize := n.partition.GetStorageHealth(), n.partition.GetReservedSize()
+	lacksJobSpace := reservedSize > 0 && n.agent.GetEffectiveLevel(usage.ProjectLevel(reservedSize)) == space.LevelFull
 	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
-	shortage := n.partition.SetDiskUsage(usage)
-	if usage.Level != previous {
+	shortage := n.partition.SetDiskUsage(usage, lacksJobSpace)
+	if lacksJobSpace && !previous.LacksJobSpace {
+		n.logger.Warn("the staged jobs exceed the disk space", "reserved_bytes", reservedSize, "free_bytes", usage.FreeSize)
+		n.sendHeartbeats()
+	}
+	if usage.Level != previous.SpaceLevel {
 		n.announceSpaceLevel(usage)
 	}
 	if shortage.ShardCount > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
@@ -31,6 +32,9 @@ type heartbeatState struct {
 	remoteStateID base.StateID
 }
 
+// lacksJobSpaceFlag shares a byte with the space.Level, from version.V6 on.
+const lacksJobSpaceFlag = 0x80
+
 // heartbeat is the payload of a wire.KindHeartbeat frame.
 type heartbeat struct {
 	liveness.Heartbeat
@@ -42,7 +46,11 @@ type heartbeat struct {
 
 func (h *heartbeat) encode() []byte {
 	buffer := liveness.AppendHeartbeat(make([]byte, 0, 96), &h.Heartbeat)
-	buffer = codec.AppendUvarint(append(buffer, byte(h.storage.SpaceLevel)), len(h.storage.DamagedShards))
+	level := byte(h.storage.SpaceLevel)
+	if h.storage.LacksJobSpace {
+		level |= lacksJobSpaceFlag
+	}
+	buffer = codec.AppendUvarint(append(buffer, level), len(h.storage.DamagedShards))
 	for _, shard := range h.storage.DamagedShards {
 		buffer = codec.AppendUvarint(buffer, shard)
 	}
@@ -58,7 +66,8 @@ func (h *heartbeat) encode() []byte {
 func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	reader := codec.MakeReader(payload)
 	h := heartbeat{Heartbeat: liveness.ReadHeartbeat(&reader)}
-	h.storage.SpaceLevel = space.Level(reader.ReadUint8())
+	level := reader.ReadUint8()
+	h.storage.SpaceLevel, h.storage.LacksJobSpace = space.Level(level&^lacksJobSpaceFlag), level&lacksJobSpaceFlag != 0
 	for range reader.ReadCount() {
 		h.storage.DamagedShards = append(h.storage.DamagedShards, base.ShardID(reader.ReadUvarint()))
 	}
@@ -143,6 +152,7 @@ func (n *Node) sendHeartbeat(to *peer) {
 	if n.topology != nil {
 		h.topologyVersion, h.retiringStores = n.topology.Version, n.partition.ListRetiringStores(to.topologyVersion)
 	}
+	h.storage.LacksJobSpace = h.storage.LacksJobSpace && n.topology != nil && n.topology.ClusterVersion >= version.V6
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
 	n.sendLivenessFrame(to, env.LaneControl, wire.KindHeartbeat, h.encode())
 }

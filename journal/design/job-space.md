@@ -20,8 +20,9 @@ The installation of a [job](jobs.md) copies each staged part. The part's own spa
   So a job advances while any space is left, and a node stops installing before it would exit.
 - While space is low, the node deletes the installed parts that every member has applied. From `disk-full` on it deletes all of them, as the archive's limit does by then with the entries that staged them.
   An export of that shard's dropped entries is then partial.
-- The records of small items exceed their parts, and no pacing frees that. The node counts this growth as used space from the staging on, so the leaders refuse a stage or a prepare with `disk_full`.
-  A job does not store its number of items, so the estimate takes the most that its parts can have, at 32 bytes each.
+- The records of small items exceed their parts, and no pacing frees that. If this growth would fill a node's disk, its heartbeat says so, and the leaders refuse a stage or a prepare with `disk_full`.
+  Puts and the history follow the measured level, because [one level for both failed them](../bugs/job-reservation-refuses-puts.md).
+- Each replica counts the items while it stages them. A job's record has no field for that, so parts from before a restart or an image count with the most items that they can have.
 
 ## Measurements
 

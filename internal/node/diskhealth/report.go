@@ -10,8 +10,18 @@ import (
 // Report is what a heartbeat says about the sender's disk.
 type Report struct {
 	SpaceLevel space.Level
+	// LacksJobSpace is set if the installation of the staged jobs would cause space.LevelFull. It affects only job commands.
+	LacksJobSpace bool
 	// DamagedShards are sorted, and wait for a repair.
 	DamagedShards []base.ShardID
+}
+
+// GetLevel returns the level that decides whether a command is refused.
+func (r Report) GetLevel(isJobCommand bool) space.Level {
+	if isJobCommand && r.LacksJobSpace {
+		return max(r.SpaceLevel, space.LevelFull)
+	}
+	return r.SpaceLevel
 }
 
 // Measurements are the source of the node's storage metrics.

@@ -93,6 +93,7 @@ type Partition struct {
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
 	installer     jobdriver.Installer
+	lacksJobSpace bool
 	transactions  *transactionHost
 	verifications verification.Table
 	comparisons   *logcomparison.Tracker

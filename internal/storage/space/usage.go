@@ -74,14 +74,8 @@ func (u *Usage) SetFreeSize(freeSize int64) {
 	}
 }
 
-// ReserveSpace counts size more bytes as used. previous is the last Level that it has set. A reservation refuses puts, but does
-// not cause LevelExhausted, because deletes and compactions can still use its space.
-func (u *Usage) ReserveSpace(size int64, previous Level) {
-	if size == 0 {
-		return
-	}
-	measured := u.Level
-	u.Level = previous
+// ProjectLevel returns the Level after size more bytes, but at most LevelFull.
+func (u Usage) ProjectLevel(size int64) Level {
 	u.SetFreeSize(max(u.FreeSize-size, 0))
-	u.Level = max(measured, min(u.Level, LevelFull))
+	return min(u.Level, LevelFull)
 }

@@ -93,6 +93,9 @@ type Job struct {
 	Result command.Result
 	// State belongs to the Handler. It must stay small, because the shard's record holds it.
 	State string
+	// growthSize is that of the countedPartCount parts that this process has staged. Neither is encoded, or affects a result.
+	growthSize       int64
+	countedPartCount int
 }
 
 // IsRunning reports whether j locks its shard.

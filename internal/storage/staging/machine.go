@@ -54,6 +54,7 @@ func (t *Table) ApplyCommand(shard Shard, c *command.JobCommand, entry Entry) (*
 		return t, command.Result{Status: command.StatusOutOfOrder, FailedCondition: job.PartCount}, nil
 	case c.Operation == command.JobStage && c.PartCount == job.PartCount:
 		shard.StorePart(&job, job.PartCount, c.Part)
+		job.countGrowth(c.Part)
 		job.PartCount, job.Size = job.PartCount+1, job.Size+int64(len(c.Part))
 		job.Checksum, job.HasExpiry = command.ExtendJobChecksum(job.Checksum, c.Part), job.HasExpiry || c.HasExpiry
 	case c.Operation == command.JobDecide:

@@ -17,16 +17,43 @@ const (
 // EstimateGrowth returns the disk space that the jobs of t will finally take in addition to that of their parts.
 func (t *Table) EstimateGrowth() (size int64) {
 	for job := range t.IterateActiveJobs {
-		partCount, overhead := job.PartCount, int64(itemOverhead)
+		overhead := int64(itemOverhead)
 		if job.HasExpiry {
 			overhead = expiringItemOverhead
 		}
+		// A part from before a restart or an image counts with the most items that it can have.
+		growth := job.growthSize + int64(job.PartCount-job.countedPartCount)*min(job.getMeanPartSize()/minItemSize, maxPartItemCount)*overhead
 		if job.Phase == PhaseInstalling {
-			partCount -= job.Cursor
+			growth -= growth / int64(job.PartCount) * int64(job.Cursor)
 		}
-		size += int64(partCount) * min(job.getMeanPartSize()/minItemSize, maxPartItemCount) * overhead
+		size += growth
 	}
 	return size
+}
+
+// countGrowth adds the items of an encoded part. It omits a malformed one, which the validation rejects.
+func (j *Job) countGrowth(encoded []byte) {
+	addWrite := func(write *command.Write) {
+		if write.Expiry.IsSet() {
+			j.growthSize += expiringItemOverhead + int64(len(write.Key))
+		} else {
+			j.growthSize += itemOverhead
+		}
+	}
+	j.countedPartCount++
+	if j.Kind == command.JobRewind {
+		if part, err := command.DecodeRewindPart(encoded); err == nil {
+			j.growthSize += int64(len(part.Requests)) * itemOverhead
+			for index := range part.Writes {
+				addWrite(&part.Writes[index].Write)
+			}
+		}
+	} else if part, err := command.DecodeReapplication(encoded); err == nil {
+		j.growthSize += int64(len(part.Requests)) * itemOverhead
+		for index := range part.Writes {
+			addWrite(&part.Writes[index].Write)
+		}
+	}
 }
 
 func (j *Job) getMeanPartSize() int64 { return j.Size / int64(max(j.PartCount, 1)) }

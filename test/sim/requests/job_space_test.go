@@ -143,8 +143,20 @@ func TestJobWithoutSpaceForItsRecordsIsRefused(t *testing.T) {
 		defer limitDisks(s, 5*testReserveSize/2, learner)()
 		commit := &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendJobCommand(nil, writer.MakeCommit())}}
 		require.Equal(s.T, command.CodeDiskFull, simtest.RunAttempt(s.Cluster, commit))
+		require.Equal(s.T, command.CodeOK, simtest.RunAttempt(s.Cluster, s.NewPut(0, 0)), "the reservation must not refuse a put")
 		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: writer.ID})
 		s.RunFor(time.Second)
 		require.Equal(s.T, command.CodeOK, simtest.RunAttempt(s.Cluster, s.NewPut(0, 0)))
+	})
+}
+
+// A part of spacePartSize could have 1,000 items, whose reservation exceeds the disk.
+func TestJobReservesSpaceOnlyForItsItems(t *testing.T) {
+	runSpaceTest(t, func(s *simtest.ReconciledShard) {
+		commit := stageLargeValues(s)
+		defer limitDisks(s, 5*testReserveSize/2, s.GetLayout(0)[3])()
+		operation := &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendJobCommand(nil, commit)}}
+		require.NotEqual(s.T, command.CodeDiskFull, simtest.RunAttempt(s.Cluster, operation))
+		waitForInstalledJob(s, commit.ID, s.GetNodes()...)
 	})
 }
