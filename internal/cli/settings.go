@@ -46,6 +46,7 @@ func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 				t.AddRow("async_after", settings.AsyncAfter)
 				t.AddRow("async_policy", settings.AsyncPolicy)
 				t.AddRow("arbiter_address", cmp.Or(settings.ArbiterAddress, noArbiter))
+				t.AddRow("arbiter_name", cmp.Or(settings.ArbiterName, topology.ArbiterName))
 				t.AddRow("recover_after", settings.RecoverAfter)
 				t.AddRow("clock_margin", settings.ClockMargin)
 				t.AddRow("repair_after", settings.RepairAfter)
@@ -71,6 +72,7 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 	values.StringVar((*string)(&settings.AsyncPolicy), "async-policy", "",
 		"automatic, or manual to let writes fail until an operator starts async")
 	values.StringVar(&settings.ArbiterAddress, "arbiter-address", "", "HOST:PORT of the arbiter, or "+noArbiter)
+	values.StringVar(&settings.ArbiterName, "arbiter-name", "", "name in the arbiter's certificate")
 	values.DurationVar(&settings.HistoryRetention, "history-retention", 0, "how long snapshots stay readable")
 	values.DurationVar(&settings.FeedRetention, feedRetentionFlag, 0, "how long the change feed keeps a change; 0 disables the feed")
 	megabits := values.Uint32("link-mbit", 0, "capacity of the link between the sites")
@@ -96,6 +98,11 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		if settings.FeedRetention > 0 && current.ClusterVersion != 0 { // A controller of version 4 would ignore the field.
 			if err := version.CheckFeature("the change feed", version.Version(current.ClusterVersion), version.V5); err != nil {
+				return err
+			}
+		}
+		if settings.ArbiterName != "" && current.ClusterVersion != 0 { // A controller of version 5 would store the field without a check.
+			if err := version.CheckFeature("--arbiter-name", version.Version(current.ClusterVersion), version.V6); err != nil {
 				return err
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
-// ArbiterName names the arbiter's process, certificate and default data directory.
+// ArbiterName is the default name of the arbiter's process, certificate and data directory.
 const ArbiterName = topology.ArbiterName
 
 const (
@@ -20,12 +20,16 @@ func (r *nodeReader) readArbiter(root *tomltable.Table) {
 	if !root.HasKey("arbiter") {
 		return
 	}
-	if _, isSite := r.cluster.FindSite(ArbiterName); isSite || r.cluster.FindNode(ArbiterName) != nil {
-		root.ReportError("arbiter", "the name %q is reserved for the arbiter, but a site or a node has it", ArbiterName)
-	}
 	t := root.ReadTable("arbiter")
+	name := t.ReadName("name", ArbiterName)
+	if _, isSite := r.cluster.FindSite(name); isSite || r.cluster.FindNode(name) != nil {
+		root.ReportError("arbiter", "the name %q is reserved for the arbiter, but a site or a node has it", name)
+	}
+	if name != ArbiterName {
+		r.cluster.Settings.ArbiterName = name
+	}
 	arbiter := &Node{DataDirectory: t.ReadPath("data_directory", filepath.Join(r.defaults.DataDirectory, ArbiterName))}
-	arbiter.Name = ArbiterName
+	arbiter.Name = name
 	host := readHost(t)
 	arbiter.Addresses.GRPC = r.readListenAddress(t, "grpc_address", host, defaultArbiterGRPCPort)
 	arbiter.Addresses.HTTP = r.readListenAddress(t, "http_address", host, defaultArbiterHTTPPort)
@@ -47,24 +51,25 @@ func (c *Cluster) ListServers() []*Node {
 
 // FindServer returns the element of ListServers called name, or nil.
 func (c *Cluster) FindServer(name string) *Node {
-	if c.Arbiter != nil && name == ArbiterName {
+	if c.Arbiter != nil && name == c.Arbiter.Name {
 		return c.Arbiter
 	}
 	return c.FindNode(name)
 }
 
 type arbiterFile struct {
+	Name          string `toml:"name,omitempty"`
 	DataDirectory string `toml:"data_directory"`
 	GRPC          string `toml:"grpc_address"`
 	HTTP          string `toml:"http_address"`
 }
 
-func makeArbiterFile(arbiter *Node, directory string) *arbiterFile {
+func makeArbiterFile(arbiter *Node, name, directory string) *arbiterFile {
 	if arbiter == nil {
 		return nil
 	}
 	return &arbiterFile{
-		DataDirectory: makeRelativePath(directory, arbiter.DataDirectory),
-		GRPC:          arbiter.Addresses.GRPC, HTTP: arbiter.Addresses.HTTP,
+		Name: name, DataDirectory: makeRelativePath(directory, arbiter.DataDirectory),
+		GRPC: arbiter.Addresses.GRPC, HTTP: arbiter.Addresses.HTTP,
 	}
 }

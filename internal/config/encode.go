@@ -75,7 +75,7 @@ func (c *Cluster) Encode(directory string) ([]byte, error) {
 		},
 		Security: makeSecurityFile(c.Security, directory),
 	}
-	file.Arbiter = makeArbiterFile(c.Arbiter, directory)
+	file.Arbiter = makeArbiterFile(c.Arbiter, c.Settings.ArbiterName, directory)
 	if c.Settings.AsyncPolicy == topology.AsyncManual {
 		file.Settings.AsyncPolicy = string(topology.AsyncManual)
 	}

@@ -28,6 +28,14 @@ func (c *Controller) GetRevokedNames() topology.NameList {
 	return c.revocation.learnedNames
 }
 
+// GetArbiterName is topology.Settings.GetArbiterName for the control state.
+func (c *Controller) GetArbiterName() string {
+	if state := c.replica.GetState(); state != nil {
+		return state.Settings.GetArbiterName()
+	}
+	return ""
+}
+
 // exchangeRevokedNames takes any envelope of this cluster.
 func (c *Controller) exchangeRevokedNames(header *wire.Header, envelope *controlpb.Envelope) {
 	current, settings := &topology.Topology{Nodes: c.options.Nodes}, &c.options.Settings

@@ -85,10 +85,11 @@ func (p *Process) openArbiter(ctx context.Context, directory disk.FS, mark *wate
 	return machine, err
 }
 
-// makeArbiterCaller returns the means by which the controller on machineLoop reaches the arbiter.
-func (p *Process) makeArbiterCaller(machineLoop *loop.Loop) arbiterclient.Caller {
+// makeArbiterCaller returns the means by which the controller on machineLoop reaches the arbiter. getName runs on that loop.
+func (p *Process) makeArbiterCaller(machineLoop *loop.Loop, getName func() string) arbiterclient.Caller {
 	endpoints := p.getEndpoints()
 	return func(address string, request *arbiterpb.Request, done func(*arbiterpb.State, error)) {
+		p.Credentials.SetArbiterName(getName())
 		go func() {
 			state, err := arbiterrpc.SendRequest(machineLoop.GetContext(), endpoints, address, request)
 			machineLoop.Post(func() { done(state, err) })

@@ -25,12 +25,14 @@ func RunController(ctx context.Context, process *Process) error {
 
 func (p *Process) serveController(ctx context.Context, machineLoop *loop.Loop, storePath string, log disk.FS) error {
 	cluster := p.Cluster
+	var machine *controller.Controller
+	callArbiter := p.makeArbiterCaller(machineLoop, func() string { return machine.GetArbiterName() })
 	machine, err := controller.New(machineLoop, log, controller.Options{
 		Spec: metadata.Spec{
 			Nodes: cluster.GetNodes(), SiteNames: cluster.SiteNames, PrimarySite: cluster.PrimarySite,
 			ShardCount: cluster.ShardCount, ScatterWidth: cluster.ScatterWidth, Settings: cluster.Settings,
 		},
-		Self: p.Self.Node, ClusterName: cluster.Name, CallArbiter: p.makeArbiterCaller(machineLoop), Logger: p.Logger,
+		Self: p.Self.Node, ClusterName: cluster.Name, CallArbiter: callArbiter, Logger: p.Logger,
 	})
 	if err != nil {
 		return err

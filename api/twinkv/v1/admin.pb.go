@@ -1829,6 +1829,8 @@ type Settings struct {
 	AsyncPolicy string `protobuf:"bytes,20,opt,name=async_policy,json=asyncPolicy,proto3" json:"async_policy,omitempty"`
 	// The arbiter's gRPC address. In an update, an empty address that is present removes the arbiter.
 	ArbiterAddress *string `protobuf:"bytes,21,opt,name=arbiter_address,json=arbiterAddress,proto3,oneof" json:"arbiter_address,omitempty"`
+	// The name in the arbiter's certificate. Empty means "arbiter". It needs cluster version 6.
+	ArbiterName string `protobuf:"bytes,22,opt,name=arbiter_name,json=arbiterName,proto3" json:"arbiter_name,omitempty"`
 	// Set from `dr promote --hold-writes` until `dr resume-writes`. Client writes then fail with writes_held.
 	WritesHeld *bool `protobuf:"varint,30,opt,name=writes_held,json=writesHeld,proto3,oneof" json:"writes_held,omitempty"`
 	// The names whose certificates every server refuses. An update adds to them. It needs cluster version 5.
@@ -1939,6 +1941,13 @@ func (x *Settings) GetAsyncPolicy() string {
 func (x *Settings) GetArbiterAddress() string {
 	if x != nil && x.ArbiterAddress != nil {
 		return *x.ArbiterAddress
+	}
+	return ""
+}
+
+func (x *Settings) GetArbiterName() string {
+	if x != nil {
+		return x.ArbiterName
 	}
 	return ""
 }
@@ -4948,7 +4957,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xd3\x05\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xf6\x05\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -4959,7 +4968,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x13link_budget_percent\x18\a \x01(\x05R\x11linkBudgetPercent\x120\n" +
 	"\x14history_retention_ms\x18\b \x01(\x03R\x12historyRetentionMs\x12!\n" +
 	"\fasync_policy\x18\x14 \x01(\tR\vasyncPolicy\x12,\n" +
-	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01\x12$\n" +
+	"\x0farbiter_address\x18\x15 \x01(\tH\x00R\x0earbiterAddress\x88\x01\x01\x12!\n" +
+	"\farbiter_name\x18\x16 \x01(\tR\varbiterName\x12$\n" +
 	"\vwrites_held\x18\x1e \x01(\bH\x01R\n" +
 	"writesHeld\x88\x01\x01\x12#\n" +
 	"\rrevoked_names\x18( \x03(\tR\frevokedNames\x12/\n" +

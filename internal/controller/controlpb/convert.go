@@ -103,7 +103,7 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 		RepairAfterMs: settings.RepairAfter.Milliseconds(), LinkBitsPerSecond: settings.LinkBitsPerSecond,
 		LinkBudgetPercent: int32(settings.LinkBudgetPercent), AsyncPolicy: string(settings.AsyncPolicy),
 		HistoryRetentionMs: settings.HistoryRetention.Milliseconds(), RevokedNames: settings.RevokedNames.List(),
-		FeedVersion6Epoch: uint64(settings.FeedVersion6Epoch),
+		FeedVersion6Epoch: uint64(settings.FeedVersion6Epoch), ArbiterName: settings.ArbiterName,
 	}
 	if settings.ArbiterAddress != "" {
 		encoded.ArbiterAddress = &settings.ArbiterAddress
@@ -138,6 +138,7 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		LinkBudgetPercent: int(settings.GetLinkBudgetPercent()),
 		AsyncPolicy:       cmp.Or(topology.AsyncPolicy(settings.GetAsyncPolicy()), topology.AsyncAutomatic),
 		ArbiterAddress:    settings.GetArbiterAddress(),
+		ArbiterName:       settings.GetArbiterName(),
 		WritesHeld:        settings.GetWritesHeld(),
 		RevokedNames:      topology.MakeNameList(settings.GetRevokedNames()),
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/tomltable"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -45,6 +46,11 @@ func ValidateSettings(settings *twinkvv1.Settings) error {
 	}
 	if !DecodeSettings(settings).AsyncPolicy.IsValid() {
 		return fmt.Errorf("async_policy=%q: expected automatic or manual", settings.AsyncPolicy)
+	}
+	if name := settings.GetArbiterName(); name != "" {
+		if err := tomltable.ValidateName(name); err != nil {
+			return fmt.Errorf("arbiter_name=%.80q: %w", name, err)
+		}
 	}
 	if address := settings.GetArbiterAddress(); address != "" {
 		if err := topology.ValidateAddress(address); err != nil {

@@ -31,6 +31,9 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	if err := checkFeedUpdate(update, l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
+	if err := checkArbiterName(&l.state.Settings, controlpb.DecodeSettings(next), l.state.Topology); err != nil {
+		return nil, "", status.Error(codes.InvalidArgument, err.Error())
+	}
 	next.FeedRetainedEpochs, next.FeedVersion6Epoch = l.state.Stored.Settings.FeedRetainedEpochs, l.state.Stored.Settings.FeedVersion6Epoch
 	if err := controlpb.ValidateSettings(next); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
@@ -54,6 +57,17 @@ func checkFeedUpdate(update *twinkvv1.Settings, current *topology.Topology) erro
 	return version.CheckFeature("the change feed", current.ClusterVersion, version.V5)
 }
 
+// checkArbiterName accepts a revoked name only if the arbiter has it already, as an earlier release has allowed.
+func checkArbiterName(previous *topology.Settings, next topology.Settings, current *topology.Topology) error {
+	if name := next.GetArbiterName(); name != previous.GetArbiterName() && next.RevokedNames.Contains(name) {
+		return fmt.Errorf("arbiter_name=%q is revoked; give the arbiter a certificate with another name, and pass that as --arbiter-name", name)
+	}
+	if next.ArbiterName == previous.ArbiterName {
+		return nil
+	}
+	return version.CheckFeature("arbiter_name", current.ClusterVersion, version.V6)
+}
+
 // These bound the settings, which each node stores. X.509 has the same limit for a common name, in characters.
 const (
 	maxRevokedNameCount  = 1000
@@ -72,8 +86,8 @@ func addRevokedNames(settings *topology.Settings, added []string, current *topol
 			return nil, fmt.Errorf("name=%.80q, expected 1 to %d printable characters", name, maxRevokedNameLength)
 		case slices.Contains(revoked, name):
 		case current.IsNameInUse(name, settings):
-			return nil, fmt.Errorf("name=%q is a member of the cluster; first run `twinkv node remove`, or for the arbiter "+
-				"`twinkv settings set --arbiter-address none`", name)
+			return nil, fmt.Errorf("name=%q is a member of the cluster; first run `twinkv node remove`, or give the arbiter "+
+				"another certificate and run `twinkv settings set --arbiter-name NAME`", name)
 		case len(revoked) >= maxRevokedNameCount:
 			return nil, fmt.Errorf("the cluster has %d revoked names, which is the limit; replace the authority instead", len(revoked))
 		default:

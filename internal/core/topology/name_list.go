@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// ArbiterName names the arbiter's process and certificate.
+// ArbiterName is the default name of the arbiter's process and certificate.
 const ArbiterName = "arbiter"
 
 // NameList is a comparable list of names without a line feed.
@@ -54,7 +54,7 @@ func (l NameList) AddNames(names []string) NameList {
 
 // IsNameInUse reports whether a member of t, or the arbiter of settings, has name. Its revocation would disconnect that process.
 func (t *Topology) IsNameInUse(name string, settings *Settings) bool {
-	return name == ArbiterName && settings.ArbiterAddress != "" ||
+	return name != "" && name == settings.GetArbiterName() ||
 		slices.ContainsFunc(t.Nodes, func(node Node) bool { return node.Name == name && node.State != NodeRemoved })
 }
 

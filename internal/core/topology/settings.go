@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -58,6 +59,8 @@ type Settings struct {
 	AsyncPolicy       AsyncPolicy
 	// ArbiterAddress is the arbiter's gRPC address, or empty without an arbiter.
 	ArbiterAddress string
+	// ArbiterName is the name in the arbiter's certificate, or empty for the constant ArbiterName.
+	ArbiterName string
 	// WritesHeld refuses all client writes. A promotion sets it, and the cluster file cannot.
 	WritesHeld bool
 	// RevokedNames only grows, and the cluster file cannot set it.
@@ -67,6 +70,14 @@ type Settings struct {
 // GetLinkBudget returns the bytes per second that foreground and catch-up traffic may use together.
 func (s Settings) GetLinkBudget() float64 {
 	return float64(s.LinkBitsPerSecond) / 8 * float64(s.LinkBudgetPercent) / 100
+}
+
+// GetArbiterName returns the name in the arbiter's certificate, or the empty string without an arbiter.
+func (s Settings) GetArbiterName() string {
+	if s.ArbiterAddress == "" {
+		return ""
+	}
+	return cmp.Or(s.ArbiterName, ArbiterName)
 }
 
 // MakeDefaultSettings returns the settings of a cluster file that sets none.

@@ -35,7 +35,7 @@ func (c *Credentials) verifyServer(m *material, state tls.ConnectionState) error
 		err = fmt.Errorf("the server has role=%s in cluster=%q, expected role=%s or %s in cluster=%q",
 			identity.Role, identity.ClusterName, RoleNode, RoleArbiter, m.identity.ClusterName)
 	}
-	if err == nil && c.GetRevocationFlag(identity.Name).Load() {
+	if err == nil && c.GetRevocationFlag(identity.Name).Load() && !c.isCurrentArbiter(identity) {
 		err = MakeRevocationError(identity.Name)
 	}
 	return wrapVerificationError(state, err)

@@ -20,6 +20,8 @@ type revocationState struct {
 	// updated is closed at the end of the delay of DelayClients, and nil without one.
 	updated  atomic.Pointer[chan struct{}]
 	observer atomic.Pointer[RefusalObserver]
+	// arbiterName is nil before SetArbiterName.
+	arbiterName atomic.Pointer[string]
 }
 
 // RevokeNames makes the servers with c refuse every certificate with one of names, for the life of the process. They refuse its
@@ -37,6 +39,19 @@ func (c *Credentials) GetRevocationFlag(name string) *atomic.Bool {
 	}
 	flag, _ := c.revocation.flags.LoadOrStore(name, new(atomic.Bool))
 	return flag.(*atomic.Bool)
+}
+
+// SetArbiterName makes dialed connections accept RoleArbiter with name even if that is revoked, because an earlier release has let
+// a cluster revoke the name of its arbiter and keep using it. It does nothing for nil Credentials.
+func (c *Credentials) SetArbiterName(name string) {
+	if c != nil {
+		c.revocation.arbiterName.Store(&name)
+	}
+}
+
+func (c *Credentials) isCurrentArbiter(identity Identity) bool {
+	name := c.revocation.arbiterName.Load()
+	return identity.Role == RoleArbiter && name != nil && *name == identity.Name
 }
 
 // MakeRevocationError returns the ErrForbidden of a revoked name.

@@ -99,3 +99,30 @@ func TestGRPCDialerAcceptsOnlyExpectedServerRole(t *testing.T) {
 		}
 	}
 }
+
+func TestDialerAcceptsRevokedNameOnlyFromCurrentArbiter(t *testing.T) {
+	t.Parallel()
+	cluster, authority := createCluster(t)
+	directory := cluster.Security.CertificateDirectory
+	dialer, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
+	require.NoError(t, err)
+	dialer.RevokeNames([]string{config.ArbiterName})
+	for _, role := range []security.Role{security.RoleNode, security.RoleArbiter} {
+		require.NoError(t, authority.IssueCertificate(config.ArbiterName, role, []string{"127.0.0.1"}, time.Now().Add(time.Hour)))
+		server, err := security.LoadServer(security.LocateFiles(directory, config.ArbiterName), role, cluster.Name, nil, discardLogger)
+		require.NoError(t, err)
+		address := startUncheckedServer(t, server)
+		for _, currentName := range []string{config.ArbiterName, "arbiter-2"} {
+			dialer.SetArbiterName(currentName)
+			dialed, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			_, _, err = dialer.GetConfigSource().GetGRPCCredentials(role).ClientHandshake(t.Context(), address, dialed)
+			if role == security.RoleArbiter && currentName == config.ArbiterName {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "is revoked", "role=%s currentName=%s", role, currentName)
+			}
+			_ = dialed.Close()
+		}
+	}
+}

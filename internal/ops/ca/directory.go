@@ -107,7 +107,7 @@ func OpenClusterAuthority(cluster *config.Cluster) (*Authority, error) {
 // they exist. A new authority also gets the default operator identity.
 func CreateMissingCertificates(cluster *config.Cluster, expiresAt time.Time) error {
 	directory := cluster.Security.CertificateDirectory
-	if cluster.FindNode(config.DefaultIdentity) != nil {
+	if cluster.FindServer(config.DefaultIdentity) != nil {
 		return fmt.Errorf("node name=%q is reserved for the operator's certificate", config.DefaultIdentity)
 	}
 	if err := createFirstAuthority(cluster, expiresAt); err != nil {
