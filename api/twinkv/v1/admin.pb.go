@@ -282,7 +282,7 @@ type Status struct {
 	UnconfirmedShardCount uint32 `protobuf:"varint,41,opt,name=unconfirmed_shard_count,json=unconfirmedShardCount,proto3" json:"unconfirmed_shard_count,omitempty"`
 	// Set if this generation is fenced. It implies stale.
 	Fenced bool `protobuf:"varint,42,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	// The version of the formats in use. FinalizeUpgrade raises it.
+	// The version of the formats in use. FinalizeUpgrade raises it. In a stale status it is a lower bound, which may be zero.
 	ClusterVersion uint32 `protobuf:"varint,70,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Tasks for an operator that are no faults: an unfinished upgrade, and quarantined stores.
 	Notices []string `protobuf:"bytes,73,rep,name=notices,proto3" json:"notices,omitempty"`

@@ -18,7 +18,7 @@ var finalizedCommands = []string{
 // nodes, one of which precedes a command's first change.
 func (g *Globals) CheckClusterVersion(actual version.Version) error {
 	isRunning := func(name string) bool { return strings.HasPrefix(g.commandPath+" ", "twinkv "+name+" ") }
-	if actual == 0 || !slices.ContainsFunc(finalizedCommands, isRunning) { // A stale status has no version.
+	if actual == 0 || !slices.ContainsFunc(finalizedCommands, isRunning) { // The version is unknown.
 		return nil
 	}
 	return version.CheckFinalized("`"+g.commandPath+"`", actual)

@@ -26,7 +26,7 @@ func MarkStale(response proto.Message) {
 func RedactStatus(status *twinkvv1.Status) {
 	kept := &twinkvv1.Status{
 		ClusterName: status.ClusterName, Mode: status.Mode, Generation: status.Generation, ShardCount: status.ShardCount,
-		PrimarySite: status.PrimarySite, SecondarySite: status.SecondarySite, Settings: status.Settings,
+		PrimarySite: status.PrimarySite, SecondarySite: status.SecondarySite, Settings: status.Settings, ClusterVersion: status.ClusterVersion,
 		Stale: true, Fenced: status.Fenced, Source: status.Source, ObservedAt: status.ObservedAt,
 		Promotion: status.Promotion, SwitchoverRunning: status.SwitchoverRunning,
 		AwaitingRejoin: status.AwaitingRejoin, Nodes: status.Nodes, Link: &twinkvv1.LinkStatus{State: LinkUnknown},

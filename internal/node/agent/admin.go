@@ -174,7 +174,7 @@ func (a *Agent) GetLocalStatus() *twinkvv1.Status {
 	result.ClusterName, result.Fenced, result.Source = a.options.ClusterName, identity.Fenced, a.options.Self.Name
 	result.Generation, result.ShardCount, result.Settings = uint32(current.Generation), uint32(a.shardCount), controlpb.EncodeSettings(a.settings)
 	result.PrimarySite, result.SecondarySite = current.SiteNames[current.PrimarySite], current.SiteNames[current.PrimarySite.GetOther()]
-	result.Mode = identity.StateID.GetMode().String()
+	result.Mode, result.ClusterVersion = identity.StateID.GetMode().String(), uint32(current.ClusterVersion)
 	result.SwitchoverRunning = len(a.record.Set.GetNodes()) > 0 && a.IsOtherSitePromotable() && a.record.Generation == result.Generation
 	if a.lastStatus.GetGeneration() == result.Generation {
 		result.Promotion = a.lastStatus.GetPromotion()

@@ -73,7 +73,8 @@ func (c Client) FetchStatus(ctx context.Context) (*twinkvv1.Status, rpc.Endpoint
 	if err != nil {
 		return nil, endpoints, classifiedError{err, ErrUnreachable}
 	}
-	if err := c.CheckClusterVersion(version.Version(current.ClusterVersion)); err != nil {
+	// The version of a stale status may precede a finalization.
+	if err := c.CheckClusterVersion(version.Version(current.ClusterVersion)); err != nil && !current.Stale {
 		return nil, endpoints, err
 	}
 	endpoints.Addresses = []string{address}

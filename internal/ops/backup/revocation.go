@@ -41,11 +41,18 @@ func (f *nodeCaller) fetchRevocations(ctx context.Context) (*revocationList, err
 		return nil, nil
 	}
 	current, err := f.fetchStatus(ctx)
-	isBeforeVersion6 := !current.GetStale() && current.GetClusterVersion() < uint32(version.V6) // A stale status has no version.
-	if names := current.GetSettings().GetRevokedNames(); len(names) > 0 && !isBeforeVersion6 {
+	names := current.GetSettings().GetRevokedNames()
+	if len(names) == 0 {
+		return nil, err
+	}
+	if current.ClusterVersion >= uint32(version.V6) {
 		return &revocationList{ClusterName: current.ClusterName, Names: names}, nil
 	}
-	return nil, err
+	if f.options.ReportWarning != nil {
+		f.options.ReportWarning(fmt.Errorf("the backup omits %d revoked names, because the upgrade is not known to be finalized; "+
+			"revoke them again after a restore", len(names)))
+	}
+	return nil, nil
 }
 
 // restoreRevocations returns the names of whole that the cluster lacked. A revocation is permanent, so the restored snapshot and
