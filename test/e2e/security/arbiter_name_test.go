@@ -33,7 +33,9 @@ func TestArbiterCertificateIsReplaced(t *testing.T) {
 
 	restartArbiter(config.ArbiterName, strings.Replace(string(content), "[arbiter]\n", "[arbiter]\nname = '"+newName+"'\n", 1), newName)
 	f.RunCommand("settings", "set", "--arbiter-name", newName)
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ArbiterHealth == controlpb.HealthUp && status.SyncProvable })
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return status.ArbiterHealth == controlpb.HealthUp && status.SyncProvable
+	})
 	f.RunCommand("cert", "revoke", config.ArbiterName)
 	f.RequireRefusal(2, "is a member", "cert", "revoke", newName)
 	f.RequireRefusal(2, "is revoked", "settings", "set", "--arbiter-name", config.ArbiterName)
