@@ -18,7 +18,7 @@ The home decided a retry with invented keys for the other shards: one inside and
 
 Each step has a `RetryRule` in two spare bits of its kind, so earlier entries keep their results, and no entry of a first execution grows.
 
-- The first attempt lets the home answer with a success that its own keys have. The inspection then asks the other shards, as before.
+- The first attempt lets the home answer with a success that its own keys have. The inspection then asks the other shards, as before. It also asks the home if the decide of a rejection has found the success, because that knows only the first key.
 - For any other remembered success the home answers `partly_reverted`, which the coordinator does not pass on. A hint beside a vote would not do: the next leader commits an attempt that has all votes.
 - The second attempt prepares the home first. The other shards read all receipts, and the copies of the request ID that a restore into more shards has left.
 - A shard has one receipt for a command in each period. The second attempt first copies it among the request IDs, because a later revert can bring the first execution back.

@@ -44,7 +44,7 @@ const (
 	// RetryByHome is the rule below version.V6. The home guesses the keys of the other shards.
 	RetryByHome RetryRule = iota
 	// RetryIfPresent lets the home answer with a success that its own keys have. If it remembers any other success, it answers
-	// command.StatusPartlyReverted, and the coordinator continues with RetryByEachShard.
+	// command.StatusPartlyReverted with the CommitEpoch of the last one, and the coordinator continues with RetryByEachShard.
 	RetryIfPresent
 	// RetryByEachShard executes the command again if no shard finds it in its own keys. Each shard reads all its receipts.
 	RetryByEachShard

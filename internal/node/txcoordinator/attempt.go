@@ -122,7 +122,7 @@ func (a *attempt) handleVote(p *part, vote *txmessage.Message) {
 		a.rejectAttempt(p, vote.Result)
 	case transaction.StatusAnswered: // The request ID has a committed result, so the home will never vote.
 		if !a.request.escalateRetry(&vote.Result) {
-			a.request.acknowledgeCalls(vote.Result, a.home.GetEpoch())
+			a.request.acknowledgeCalls(checkedResult{result: vote.Result, epoch: a.home.GetEpoch()})
 		}
 		a.decideAttempt(transaction.OutcomeAbort)
 	default:
@@ -146,7 +146,7 @@ func (a *attempt) commitAttempt() {
 	a.votes = a.listVotes()
 	a.request.isAnswered = a.stepKind != transaction.StepPrepare // An earlier call has started an inherited attempt.
 	a.decideAttempt(transaction.OutcomeCommit)
-	a.request.acknowledgeCalls(command.MakeCommitResult(a.votes), a.commitEpoch)
+	a.request.acknowledgeCalls(checkedResult{result: command.MakeCommitResult(a.votes), epoch: a.commitEpoch})
 }
 
 // rejectAttempt answers no call yet. Until the decide has committed, a new leader may find a vote for a repeated prepare.
@@ -187,7 +187,9 @@ func (a *attempt) handleDecide(reply *txmessage.Message) {
 	isAnswered := reply.Status == transaction.StatusAnswered
 	switch isEscalated := isAnswered && r.escalateRetry(&reply.Result); {
 	case isAnswered && !isEscalated:
-		r.acknowledgeCalls(reply.Result, max(a.commitEpoch, a.home.GetEpoch()))
+		r.acknowledgeCalls(checkedResult{
+			result: reply.Result, epoch: max(a.commitEpoch, a.home.GetEpoch()), isFromRejection: a.outcome == transaction.OutcomeReject,
+		})
 	case a.failure == command.CodeOK && (a.outcome == transaction.OutcomeAbort || isEscalated) && r.expireCalls():
 		r.scheduleAttempt(a.firstParts)
 		return

@@ -18,6 +18,8 @@ const stepCopyCheck transaction.StepKind = 0
 type checkedResult struct {
 	result command.Result
 	epoch  base.Epoch
+	// isFromRejection is set if the decide of a rejection has given result. That knows only transaction.Rejection.FirstKey.
+	isFromRejection bool
 }
 
 // startCopyCheck takes call from r, which may end before the check does.

@@ -20,6 +20,7 @@
 //     doubles, or outlives its calls. The next attempt keeps its priority, so no request starves.
 //   - Outside sync, a call that requires both sites gets no result until the primary site holds the committed entries of each other shard.
 //   - A call whose transaction is in only some of its shards gets no result but command.StatusPartlyApplied or
-//     command.StatusPartlyReverted. The former needs a recovery, and records that have neither expired nor been lost.
+//     command.StatusPartlyReverted. The former needs a recovery that has lost a part, and records that have neither expired
+//     nor been lost.
 //   - A call fails with a known outcome only if no log can have all votes for it.
 package txcoordinator

@@ -23,7 +23,8 @@ func (c *Coordinator) ConfirmResult(home Home, data []byte, result command.Resul
 		coordinator: c, home: home, requestID: c.decoded.RequestID, fingerprint: command.ComputeFingerprint(data),
 		data: data, parts: transaction.Split(&c.decoded, c.host.GetShardCount()),
 	}
-	r.confirmResult([]Call{call}, checkedResult{result, epoch}, r.needsInspection(&result))
+	checked := checkedResult{result: result, epoch: epoch}
+	r.confirmResult([]Call{call}, checked, r.needsInspection(&checked))
 }
 
 // confirmResult takes the result for the first of calls. They share one inspection.
@@ -47,7 +48,8 @@ func markReplayed(result *command.Result) {
 func (r *request) releaseResult(call Call, checked checkedResult) {
 	result := &checked.result
 	if result.Status == command.StatusPartlyApplied {
-		if summary := r.home.GetSummary(); summary.MayHaveExpired(result.CommitEpoch) { // The home may have written its part too.
+		isRemembered := r.retryRule == transaction.RetryByEachShard && result.CommitEpoch <= r.rewoundCommitEpoch
+		if summary := r.home.GetSummary(); isRemembered || summary.MayHaveExpired(result.CommitEpoch) { // The home may have written its part too.
 			result.Status = command.StatusPartlyReverted
 		}
 	}
@@ -58,8 +60,15 @@ func (r *request) releaseResult(call Call, checked checkedResult) {
 	}
 }
 
-func (r *request) needsInspection(result *command.Result) bool {
-	if len(r.parts) < 2 && !result.IsImported || len(r.requestID) == 0 || r.reappliedParts != nil {
+// needsHomeInspection reports whether the home has given c without a verdict on each of its keys. A restored home can have keys
+// of any shard of the backup.
+func (c *checkedResult) needsHomeInspection() bool {
+	return c.result.IsImported || c.isFromRejection && c.result.Status == command.StatusApplied
+}
+
+func (r *request) needsInspection(checked *checkedResult) bool {
+	result := &checked.result
+	if len(r.parts) < 2 && !checked.needsHomeInspection() || len(r.requestID) == 0 || r.reappliedParts != nil {
 		return false
 	}
 	switch result.Status {
@@ -74,13 +83,16 @@ func (r *request) needsInspection(result *command.Result) bool {
 
 // startInspection takes calls from r, which may end before the inspection does.
 func (r *request) startInspection(calls []Call, checked checkedResult) {
-	inspecting := &request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls), retryRule: r.retryRule}
+	inspecting := &request{
+		coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls),
+		retryRule: r.retryRule, rewoundCommitEpoch: r.rewoundCommitEpoch,
+	}
 	a, result := inspecting.addAttempt(), &checked.result
 	a.checkedResult, a.inspections = &checked, make([]transaction.Inspection, len(r.parts))
 	a.beginPhase(transaction.StepInspect, a.parts)
 	var decoded command.Command
 	for index, inspected := range r.parts {
-		isConfirmed := index == 0 && !result.IsImported // A restored home can have keys of any shard of the backup.
+		isConfirmed := index == 0 && !checked.needsHomeInspection()
 		if isConfirmed || command.DecodeCommand(inspected.Data, &decoded) != nil || len(decoded.Writes) == 0 {
 			a.confirmPart(&a.parts[index])
 			continue
@@ -108,7 +120,7 @@ func (a *attempt) handleInspection(p *part, reply *txmessage.Message) {
 	case transaction.StatusRejected:
 		a.endAttempt()
 		for _, call := range a.request.calls {
-			a.request.releaseResult(call, checkedResult{reply.Result, a.checkedResult.epoch})
+			a.request.releaseResult(call, checkedResult{result: reply.Result, epoch: a.checkedResult.epoch})
 		}
 	default:
 		a.confirmPart(p)

@@ -50,6 +50,8 @@ type request struct {
 	mayBeRevived bool
 	// retryRule is that of the steps of the next attempt.
 	retryRule transaction.RetryRule
+	// rewoundCommitEpoch is that of the last success that the home remembers. It is set with transaction.RetryByEachShard.
+	rewoundCommitEpoch base.Epoch
 }
 
 // IsRunning reports whether a call of the encoded transaction in data would join an attempt.
@@ -164,22 +166,22 @@ func (r *request) scheduleAttempt(firstParts []int) {
 func (r *request) escalateRetry(result *command.Result) bool {
 	isEscalated := r.retryRule == transaction.RetryIfPresent && result.Status == command.StatusPartlyReverted
 	if isEscalated {
-		r.retryRule = transaction.RetryByEachShard
+		r.retryRule, r.rewoundCommitEpoch = transaction.RetryByEachShard, result.CommitEpoch
 	}
 	return isEscalated
 }
 
-// acknowledgeCalls gives result to the calls that wait. All but the first call of an execution see it as a replay.
-func (r *request) acknowledgeCalls(result command.Result, epoch base.Epoch) {
-	calls, needsInspection := r.calls, r.needsInspection(&result)
+// acknowledgeCalls gives checked to the calls that wait. All but the first call of an execution see it as a replay.
+func (r *request) acknowledgeCalls(checked checkedResult) {
+	calls, needsInspection := r.calls, r.needsInspection(&checked)
 	if len(calls) == 0 {
 		return
 	}
 	if r.isAnswered {
-		markReplayed(&result)
+		markReplayed(&checked.result)
 	}
 	r.calls, r.isAnswered = nil, true
-	r.confirmResult(calls, checkedResult{result, epoch}, needsInspection)
+	r.confirmResult(calls, checked, needsInspection)
 }
 
 // endRequest fails the remaining calls with code, and starts the next wide request.

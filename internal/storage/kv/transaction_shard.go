@@ -65,15 +65,25 @@ func (s *transactionShard) FindResult(request *intents.Request) (result command.
 		writes = []command.Write{{}}
 	}
 	result, found = command.CollectRewinds(rewindRecords).DecideRetry(records, request.Fingerprint, writes)
-	isSuccess := func(record command.RequestRecord) bool {
-		return record.Fingerprint == request.Fingerprint && record.Result.Status == command.StatusApplied
+	if request.RetryRule == transaction.RetryIfPresent && result.Status != command.StatusApplied {
+		if epoch, hasSuccess := findLastCommitEpoch(records, request.Fingerprint); hasSuccess {
+			return command.Result{Status: command.StatusPartlyReverted, CommitEpoch: epoch}, true, nil
+		}
 	}
-	if request.RetryRule == transaction.RetryIfPresent && result.Status != command.StatusApplied && slices.ContainsFunc(records, isSuccess) {
-		return command.Result{Status: command.StatusPartlyReverted}, true, nil
-	} else if found {
+	if found {
 		return result, true, nil
 	}
 	return command.Result{Status: command.StatusPartlyReverted}, lost.containsSlot(request.ID) || lost.containsSlot(makeSlotID(request.ID, 1)), nil
+}
+
+// findLastCommitEpoch returns the highest epoch of the successes with fingerprint among records.
+func findLastCommitEpoch(records []command.RequestRecord, fingerprint uint64) (epoch base.Epoch, hasSuccess bool) {
+	for _, record := range records {
+		if record.Fingerprint == fingerprint && record.Result.Status == command.StatusApplied {
+			epoch, hasSuccess = max(epoch, record.Epoch), true
+		}
+	}
+	return epoch, hasSuccess
 }
 
 // listPossibleWrites implements transaction.RetryByHome.

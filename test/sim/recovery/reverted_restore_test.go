@@ -27,11 +27,8 @@ func (s *scenario) retryAfterRevertedRestore() {
 		s.Failf("validate the transfer: %v", err)
 	}
 	sendTransfer := func() command.Status {
-		var response *command.Response
-		request := command.Request{Shard: home, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true, Timeout: attemptTimeout}
 		s.RunFor(2 * time.Second)
-		submitRequest(s.FindLeader(home), request, func(r *command.Response) { response = new(*r) })
-		s.WaitUntil("the response", time.Minute, func() bool { return response != nil })
+		response := s.sendUntilAnswered(command.Request{Shard: home, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true})
 		s.RunFor(3 * time.Second)
 		return response.Result.Status
 	}

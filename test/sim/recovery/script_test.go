@@ -21,6 +21,7 @@ var scripts = map[string]func(*scenario){
 	"restore-after-transfer":             func(s *scenario) { s.rewindAfterTransfer(true) },
 	"revert-after-transfer":              func(s *scenario) { s.rewindAfterTransfer(false) },
 	"retry-after-reverted-restore":       (*scenario).retryAfterRevertedRestore,
+	"retry-after-partial-reverts":        (*scenario).retryAfterPartialReverts,
 	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
 	"dry-run-after-prefix-restore":       (*scenario).previewAfterPrefixRestore,
 	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
@@ -62,7 +63,7 @@ func setScriptOptions(name string, options *sim.Options) {
 		}
 	case containsAny(name, "salvage-after", "import-after"):
 		options.NodeCount, options.ShardCount = 3, 1
-	case containsAny(name, "-after-transfer", "-after-reverted-restore"):
+	case containsAny(name, "-after-transfer", "-after-reverted-restore", "-after-partial-reverts"):
 		options.NodeCount, options.ShardCount = 4, 12
 	case name == "salvage-of-shared-range":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 6, time.Hour
