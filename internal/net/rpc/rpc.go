@@ -155,7 +155,7 @@ func callEndpoint[T any](ctx context.Context, endpoints Endpoints, address strin
 	connection, err := endpoints.Dial(address)
 	if err == nil {
 		value, err = call(ctx, connection)
-		if err != nil && endpoints.TLS == nil && observer.hasFailedHandshake(connection) {
+		if err != nil && endpoints.TLS == nil && observer.hasFailedHandshake(ctx, connection) {
 			err = fmt.Errorf("%w; the endpoint may require TLS", err)
 		}
 		_ = connection.Close()

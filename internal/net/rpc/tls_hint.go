@@ -22,6 +22,10 @@ func (o *handshakeObserver) ClientHandshake(ctx context.Context, authority strin
 }
 
 // hasFailedHandshake reports whether the server accepted TCP, but not HTTP/2. A connection that was established becomes idle instead.
-func (o *handshakeObserver) hasFailedHandshake(connection *grpc.ClientConn) bool {
-	return o.hasConnected.Load() && connection.GetState() == connectivity.TransientFailure
+func (o *handshakeObserver) hasFailedHandshake(ctx context.Context, connection *grpc.ClientConn) bool {
+	if !o.hasConnected.Load() {
+		return false
+	}
+	connection.WaitForStateChange(ctx, connectivity.Connecting) // gRPC fails the calls before it publishes the state.
+	return connection.GetState() == connectivity.TransientFailure
 }
