@@ -9,7 +9,8 @@
 | Skip every later entry | Correct, but one lost counter drops all writes since the checkpoint |
 | **One footprint for every command and step** | Chosen. A kind that it does not list touches everything, and a test fails for each new field of `Command` |
 
-Each entry that overlaps a skipped footprint is skipped, listed and added to it. Steps and reapplications read state of the whole shard, so all later ones are skipped. A job has the footprint of its parts, and a rewind also reads the locks of its prefix.
+Each entry that overlaps a skipped footprint is skipped, listed and added to it. Steps read state of the whole shard, so all later ones are skipped.
+A reapplication is also skipped after a skipped job, reapplication or step of one, after a skipped step of a retained intent, and until the shard has had a client's command. A job has the footprint of its parts, and a rewind also reads the locks of its prefix.
 A skipped job also skips the entries that its lock may have refused, and the retries that its rewinds may have changed.
 Imports of request IDs and dry runs write no key, and still apply.
 

@@ -19,11 +19,13 @@ import (
 
 // jobFixture applies commands to shard 0.
 type jobFixture struct {
-	t     require.TestingT
-	store *Store
-	log   []raft.Entry
-	epoch base.Epoch
-	time  uint32
+	// recoveryTerm precedes the term of the next entry.
+	recoveryTerm base.Term
+	t            require.TestingT
+	store        *Store
+	log          []raft.Entry
+	epoch        base.Epoch
+	time         uint32
 }
 
 func newJobFixture(t require.TestingT) *jobFixture {
@@ -34,7 +36,7 @@ func (f *jobFixture) applyData(data []byte) command.Result {
 	if command.NeedsStamp(data) {
 		data = command.AddStamp(data, command.Stamp{Monotonic: 1, WallTime: 1000})
 	}
-	f.log = append(f.log, raft.Entry{Index: base.LogIndex(len(f.log) + 1), Term: 1, Kind: raft.EntryNormal, Time: f.time, Epoch: f.epoch, Data: data})
+	f.log = append(f.log, raft.Entry{Index: base.LogIndex(len(f.log) + 1), Term: f.recoveryTerm + 1, Kind: raft.EntryNormal, Time: f.time, Epoch: f.epoch, Data: data})
 	results, batch := make([]command.Result, 1), f.store.NewBatch()
 	require.NoError(f.t, batch.Apply(0, f.log[len(f.log)-1:], results))
 	require.NoError(f.t, batch.Commit())

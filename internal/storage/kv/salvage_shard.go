@@ -81,6 +81,10 @@ func (s *scratchShard) GetUndoneTo() base.Epoch            { return s.handle.und
 func (s *scratchShard) NeedsHistory(entry raft.Entry) bool { return NeedsHistory(entry) }
 func (s *scratchShard) UsesTransactions() bool             { return s.handle.transactionSummary.IsUsed }
 
+func (s *scratchShard) HasClientCommand(term base.Term) bool {
+	return countPromotions(term) == countPromotions(s.handle.clock.lastTerm)
+}
+
 func (s *scratchShard) ApplyEntry(entry *raft.Entry) error {
 	s.disableFilters()
 	return s.batch.Apply(0, []raft.Entry{*entry}, nil)

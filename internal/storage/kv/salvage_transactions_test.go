@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -180,4 +181,34 @@ func TestSalvageKeepsWritesAfterJob(t *testing.T) {
 		require.ElementsMatch(t, expectedLoss, f.salvageShard(t, makeKeyDamage("lost"), appliedCount), "prefix=%q", prefix)
 		require.Equal(t, expectedValues, []string{f.readText("a"), f.readText("a1"), f.readText("refused"), f.readText("balance")}, "prefix=%q", prefix)
 	}
+}
+
+func (f *stepFixture) promoteShard() {
+	f.recoveryTerm = base.MakeRecoveryTerm(base.RecoveriesPerGeneration)
+	f.applyData(command.AppendPromotionMarker(nil, 1000))
+}
+
+// preparePart takes the transaction.Prepare.Reapplication of an attempt in the current term, or nil.
+func (f *stepFixture) preparePart(part *command.Command, reapplication []byte) transaction.StepResult {
+	step := f.makePrepare(localHome, part)
+	step.Attempt.Term, step.Prepare.Reapplication = f.recoveryTerm+1, reapplication
+	return f.applyStep(step)
+}
+
+func TestSalvageKeepsUnrelatedReapplications(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "lost", "1")
+	f.promoteShard()
+	appliedCount := len(f.log)
+	f.applyStep(makeCommit(f.preparePart(&command.Command{Writes: []command.Write{makeDebit("lost", 1), makeJobWrite("b", "1")}}, nil)))
+	for index, key := range []string{"a", "b", "c"} {
+		exported := makeReapplication(base.Version(index+1), key, unconditionalRules)
+		exported.Writes[0].Write = makeJobWrite(key, "exported")
+		f.applyData(encodeReapplication(exported))
+	}
+	require.Equal(t, []string{"exported", "1", "exported"}, []string{f.readText("a"), f.readText("b"), f.readText("c")})
+	loss := f.salvageShard(t, makeKeyDamage("lost"), appliedCount)
+	require.Equal(t, []string{"exported", "", ""}, []string{f.readText("a"), f.readText("b"), f.readText("c")})
+	require.NotContains(t, loss, unwrittenPrefix+`key "a"`)
+	require.Contains(t, loss, unwrittenPrefix+`key "c"`, "its position follows the skipped conflict")
 }

@@ -66,6 +66,8 @@ type Jobs interface {
 	MakePartKey(id command.JobID, index int) []byte
 	// RejectJob deletes the records of job, and ends it with command.StatusProgressLost.
 	RejectJob(job staging.Job)
+	// HasClientCommand reports whether the shard has had the command of a client since the last promotion before term.
+	HasClientCommand(term base.Term) bool
 	// UpdateReapplyState does nothing in a shard without a reapply.State.
 	UpdateReapplyState(update func(*reapply.State))
 }

@@ -23,6 +23,8 @@ type skippedFootprint struct {
 	lockEndIndex base.LogIndex
 	// hasJob is set by a skipped job, whose rewinds may change the answer to any retry.
 	hasJob bool
+	// changesExportState is set if a skipped entry may have changed the progress of an export, its conflicts or its work list.
+	changesExportState bool
 }
 
 func (s *skippedFootprint) overlapsKeys(keys footprintKeys) bool {
@@ -44,6 +46,12 @@ func (m *Merger) dependsOnSkippedEntry(entry *raft.Entry, keys footprintKeys) (b
 	return false, nil
 }
 
+// isExportStateKnown reports whether a command.Reapplication in entry depends on skipped entries only through its keys and request IDs.
+// Otherwise one of them may be a part of an export, or the first command of a client since the promotion.
+func (m *Merger) isExportStateKnown(entry *raft.Entry) bool {
+	return !m.skipped.changesExportState && m.shard.HasClientCommand(entry.Term)
+}
+
 // skipDependentCommand skips decoded, the command in entry, if it may depend on a skipped entry.
 func (m *Merger) skipDependentCommand(entry *raft.Entry, decoded *command.Command) (isSkipped bool, _ error) {
 	switch {
@@ -59,10 +67,12 @@ func (m *Merger) skipDependentCommand(entry *raft.Entry, decoded *command.Comman
 	}
 	footprint := decoded.ComputeFootprint()
 	keys := listFootprintKeys(footprint)
-	if isDependent, err := m.dependsOnSkippedEntry(entry, keys); err != nil || !isDependent && !footprint.ReadsShardState {
+	isDependent, err := m.dependsOnSkippedEntry(entry, keys)
+	if err != nil || !isDependent && (!footprint.ReadsShardState || m.isExportStateKnown(entry)) {
 		return false, err
 	}
 	m.addSkippedKeys(keys)
+	m.skipped.changesExportState = m.skipped.changesExportState || footprint.ReadsShardState
 	if len(decoded.RequestID) > 0 {
 		m.failRetries(entry, decoded.RequestID, command.ComputeFingerprint(entry.Data))
 	}
@@ -87,7 +97,8 @@ func (m *Merger) skipDependentJob(entry *raft.Entry, c *command.JobCommand) (isS
 	if job.Kind == command.JobRewind { // An intent on any key with its prefix refuses the start.
 		inputs.read = listPrefixKeys(&job)
 	}
-	if isDependent, err := m.dependsOnSkippedEntry(entry, inputs); err != nil || !isDependent && job.Kind == command.JobRewind {
+	isDependent, err := m.dependsOnSkippedEntry(entry, inputs)
+	if err != nil || !isDependent && (job.Kind == command.JobRewind || m.isExportStateKnown(entry)) {
 		return false, err
 	}
 	m.shard.RejectJob(job)
@@ -96,7 +107,7 @@ func (m *Merger) skipDependentJob(entry *raft.Entry, c *command.JobCommand) (isS
 		keys.read = append(keys.read, listPrefixKeys(&job)...)
 	}
 	m.addSkippedKeys(keys)
-	m.skipped.lockEndIndex, m.skipped.hasJob = max(m.skipped.lockEndIndex, lastIndex), true
+	m.skipped.lockEndIndex, m.skipped.hasJob, m.skipped.changesExportState = max(m.skipped.lockEndIndex, lastIndex), true, true
 	return true, nil
 }
 

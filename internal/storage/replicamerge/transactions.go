@@ -97,6 +97,10 @@ func (m *Merger) resolveRefusedSteps(entry *raft.Entry, decoded *command.Command
 	}
 	m.addSkippedKeys(described.keys)
 	for index, step := range described.steps {
+		if intent := described.intents[index]; intent != nil { // An export may confirm an intent that a promotion has retained.
+			isRetained := intent.Attempt.Term.CountPromotions() < entry.Term.CountPromotions()
+			m.skipped.changesExportState = m.skipped.changesExportState || isRetained || len(intent.Reapplication) > 0
+		}
 		for _, requestID := range described.footprints[index].RecordedRequestIDs {
 			if step.Rejection != nil {
 				m.failRetries(entry, requestID, step.Rejection.Fingerprint)
