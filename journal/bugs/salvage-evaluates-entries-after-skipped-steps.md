@@ -19,3 +19,5 @@ A model-run independent test found each of these.
 **A later job deleted intact keys.** A revert of one unrelated key followed the skipped entry, and the salvage deleted 50 of 50 balances that were written after it. Every later job was abandoned, which made all later reads fail. Now a job runs unless its footprint overlaps, and otherwise adds that to the skipped one (`TestSalvageKeepsWritesAfterJob`). A job with an unreadable part or input is still abandoned.
 
 **A completed `apply` of unrelated keys was undone.** The salvage removed 30 of 30 deposits, and a second `apply` listed them as conflicts. Every reapplication counted as dependent, although a client's transfer changes no progress of an export. Now it is skipped only for an overlap, or if a skipped entry may have changed that progress (`TestSalvageKeepsUnrelatedReapplications`).
+
+**The retry of a skipped transfer of `apply` was `request_id_reused`,** and so `not-applied`, although the other shard had its part. Its record had the fingerprint of the attempt, and now has the client's, from the exported header (`TestSalvageFailsRetryOfSkippedReappliedPart`).

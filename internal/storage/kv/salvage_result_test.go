@@ -21,7 +21,7 @@ import (
 // salvageRange returns the restarted result of a salvage of replicas that have applied appliedCounts entries of log, and
 // cannot read damaged. The first of them is the target.
 func salvageRange(t *testing.T, clusterVersion version.Version, log []raft.Entry, damaged engine.KeyRange, appliedCounts ...int) (*Store, recordloss.Loss) {
-	plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: 1, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()}
+	plan := raft.Entry{Index: base.LogIndex(len(log) + 1), Term: log[len(log)-1].Term, Kind: raft.EntrySalvage, Data: new(replicamerge.Plan).Encode()}
 	var stores []*Store
 	var sources []*replicamerge.Source
 	for _, count := range appliedCounts {

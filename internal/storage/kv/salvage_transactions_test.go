@@ -212,3 +212,19 @@ func TestSalvageKeepsUnrelatedReapplications(t *testing.T) {
 	require.NotContains(t, loss, unwrittenPrefix+`key "a"`)
 	require.Contains(t, loss, unwrittenPrefix+`key "c"`, "its position follows the skipped conflict")
 }
+
+func TestSalvageFailsRetryOfSkippedReappliedPart(t *testing.T) {
+	f := newStepFixture(t)
+	f.writeKey("", "lost", "1")
+	f.promoteShard()
+	appliedCount := len(f.log)
+	f.preparePart(&command.Command{Writes: []command.Write{makeDebit("lost", 1)}}, nil)
+	part := &command.Command{RequestID: []byte("id"), Writes: []command.Write{makeCredit("a", 1)}}
+	header := makeReapplication(1, "id", unconditionalRules)
+	header.Writes, header.Requests[0].Fingerprint = nil, testFingerprint+1
+	f.preparePart(part, command.AppendReapplication(nil, header))
+	f.salvageShard(t, makeKeyDamage("lost"), appliedCount)
+	retry := f.makePrepare(localHome, part)
+	retry.Attempt.Term, retry.Prepare.Fingerprint = f.recoveryTerm+1, testFingerprint+1
+	require.Equal(t, command.StatusPartlyReverted, f.applyStep(retry).Result.Status)
+}

@@ -105,9 +105,19 @@ func (m *Merger) resolveRefusedSteps(entry *raft.Entry, decoded *command.Command
 			if step.Rejection != nil {
 				m.failRetries(entry, requestID, step.Rejection.Fingerprint)
 			} else {
-				m.failRetries(entry, requestID, described.intents[index].Fingerprint)
+				m.failRetries(entry, requestID, findClientFingerprint(described.intents[index]))
 			}
 		}
 	}
 	return nil
+}
+
+// findClientFingerprint returns the fingerprint of a retry of the request of intent. An exported transaction has that in its header.
+func findClientFingerprint(intent *transaction.Intent) uint64 {
+	if len(intent.Reapplication) > 0 {
+		if header, err := command.DecodeReapplication(intent.Reapplication); err == nil && len(header.Requests) > 0 {
+			return header.Requests[0].Fingerprint
+		}
+	}
+	return intent.Fingerprint
 }
