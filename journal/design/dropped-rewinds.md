@@ -18,7 +18,7 @@ The original command is atomic ([atomic-rewinds.md](atomic-rewinds.md)). Its exp
 - The end marker names the command: a revert by its two epochs and prefix, a restore by its job ID. It now also has the number of shards. For an earlier export that is inferred: one for a prefix with a tag, and otherwise all.
 - The command returns only if each of those shards has a transaction in the run, or has it installed. The run reads the job tables for that.
 - The commands divide a run into segments, with one pass over the files for each segment and one for each command. Memory stays that of one window.
-- A multi-tag transaction follows a command if any shard prepared it after that.
+- A multi-tag transaction follows a command if any shard prepared it after that. So does [all that depends on it](rewind-boundaries.md).
 - The validation is tentative. After a conflict all jobs are aborted, and each shard lists its transaction in the next segment. A run that stops in between leaves a listed conflict, which makes the next run refuse the rest.
 - The lock is the whole shard, not the prefix: any client's command is a conflict of a revert, so none may follow the validation.
 - A job could not give its writes new versions, which a revert needs after a reapplied multi-tag transaction. A tentative job now carries that in its verdict.

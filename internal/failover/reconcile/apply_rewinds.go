@@ -81,7 +81,7 @@ func (r *applyRun) decideRewind(transactions TransactionSequence) error {
 	for t, err := range transactions {
 		if err == nil && t.CompleteEpoch == 0 && !t.Part.IsSet() && r.rewinds.findRewind(t.Shard, t.Version) == rewind && !rewind.installedShards[t.Shard] {
 			rewind.completeMarkers(t)
-			err = r.validateMember(commit, t)
+			err = r.validateMember(commit, t, rewind.membersByShard[t.Shard])
 		}
 		if err != nil {
 			return err
@@ -92,20 +92,31 @@ func (r *applyRun) decideRewind(transactions TransactionSequence) error {
 	return err
 }
 
-// validateMember stages t. In a dry run, or if its shard has decided it before, it only asks for the result.
-func (r *applyRun) validateMember(commit *rewindCommit, t *Transaction) error {
+// validateMember stages t. In a dry run, or if its shard has decided it before, it only asks for the result. A shard decides
+// transactions in the order of their versions, so t takes the position before member.deferred.
+func (r *applyRun) validateMember(commit *rewindCommit, t *Transaction, member *rewindMember) error {
 	w, outline := r.window, r.outlines[t.Shard]
 	group := outline.getGroup()
-	if w.setRules(t, outline); t.withheldReason != "" || t.IsRefused {
+	canPrecede, err := member.canPrecedeDeferred(t, max(group.lastVersion, outline.progress.Position))
+	if err != nil {
+		return err
+	}
+	position := t.Version
+	if first := member.deferred.firstSingle; first != nil {
+		position, t.Previous, t.After = first.Version-1, first.Previous, first.After
+	}
+	if w.setRules(t, outline); t.withheldReason != "" || t.IsRefused || !canPrecede {
 		commit.refuseWithheldMember(t.withheldReason)
 	}
 	if t.IsTentative = true; commit.isRefused {
 		return nil
 	}
 	if !w.isDryRun && t.Version > outline.progress.Position {
+		t.limitVersions(position)
 		return commit.stageMember(w, group, t, w.orderTransaction(group, t, func(result command.Result) error {
 			if result.Status == command.StatusApplied {
 				w.summary.countTransaction(result)
+				group.decidedVersion = position
 			}
 			return nil
 		}))
@@ -121,7 +132,7 @@ func (r *applyRun) validateMember(commit *rewindCommit, t *Transaction) error {
 }
 
 // followRewinds gives t, which is in the current segment, the consequences of the earlier decideRewind calls. It reports whether
-// one of those has installed t.
+// t needs no further command.
 func (r *applyRun) followRewinds(t *Transaction) (isInstalled bool) {
 	if r.postponedReason != "" && t.withheldReason != ReasonShardUnavailable {
 		t.withheldReason, t.After, t.WithheldStatus = r.postponedReason, 0, 0
@@ -130,9 +141,15 @@ func (r *applyRun) followRewinds(t *Transaction) (isInstalled bool) {
 	if rewind == nil || t.Part.IsSet() {
 		return false
 	}
-	commit := r.commits[rewind]
-	if commit.installedShards[t.Shard] {
-		r.outlines[t.Shard].getGroup().decidedVersion = t.Version
+	commit, member := r.commits[rewind], rewind.membersByShard[t.Shard]
+	// The shard has t from a lower position. A rejection without requests passes that of t, and changes nothing else.
+	isDeferring := member.deferred.keys != nil && !member.isMerged && t.Version > r.outlines[t.Shard].progress.Position
+	if isDeferring && (commit.installedShards[t.Shard] || rewind.installedShards[t.Shard]) {
+		header := command.Reapplication{Version: t.Version}
+		header.Generation, header.Previous, header.After, header.Epoch, header.IsRejection = t.Generation, t.Previous, t.After, t.Epoch, true
+		*t = Transaction{Shard: t.Shard, Reapplication: header, IsRemoved: t.IsRemoved, withheldReason: t.withheldReason}
+		return false
+	} else if commit.installedShards[t.Shard] {
 		return true
 	}
 	rewind.completeMarkers(t)

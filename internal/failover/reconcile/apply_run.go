@@ -35,6 +35,11 @@ type applyRun struct {
 
 // applySegments passes over transactions once for each segment, and once for each rewind.
 func (r *applyRun) applySegments(transactions TransactionSequence) error {
+	if len(r.rewinds) > 0 && slices.ContainsFunc(r.outlines, func(outline *exportOutline) bool { return outline != nil && outline.hasParts }) {
+		if err := r.rewinds.findBoundaries(transactions); err != nil {
+			return err
+		}
+	}
 	for r.commits = map[*droppedRewind]*rewindCommit{}; ; r.segment++ {
 		if err := r.applySegment(transactions); err != nil || r.segment == len(r.rewinds) {
 			return err
@@ -84,8 +89,10 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 		}
 	}
 	r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch)
-	switch _, segment := r.rewinds.findSegments(t.Shard, t.Version); {
-	case segment != r.segment && !t.Part.IsSet(), r.followRewinds(t):
+	switch segment := r.rewinds.findSegment(t.Shard, t.Version); {
+	case segment > r.segment && !t.Part.IsSet():
+		return r.addDeferred(t)
+	case segment < r.segment && !t.Part.IsSet(), r.followRewinds(t):
 		return nil
 	case !outline.hasParts:
 		t.Rank = r.firstRank
@@ -108,6 +115,7 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 // applyThrough finishes the unranked transactions through a commit epoch. None of them depends on a later one.
 func (r *applyRun) applyThrough(epoch base.Epoch) error {
 	var complete []*scheduledTransaction
+	var laterParts []*Transaction
 	r.unranked = slices.DeleteFunc(r.unranked, func(t *scheduledTransaction) bool {
 		if t.multiTag != nil {
 			t.epoch = t.multiTag.getEpoch()
@@ -115,14 +123,25 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 		if t.epoch > epoch {
 			return false
 		}
+		segment := r.segment
 		if t.multiTag != nil {
-			delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt)
+			if delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt); !t.multiTag.mayHaveCommitted() {
+				return true
+			}
+			segment = r.rewinds.findMultiTagSegment(t.multiTag)
 		}
-		if t.multiTag == nil || t.multiTag.mayHaveCommitted() && r.rewinds.findMultiTagSegment(t.multiTag) == r.segment {
+		if segment == r.segment {
 			complete = append(complete, t)
+		} else if segment > r.segment {
+			laterParts = append(laterParts, t.multiTag.parts...)
 		}
 		return true
 	})
+	for _, part := range laterParts {
+		if err := r.addDeferred(part); err != nil {
+			return err
+		}
+	}
 	isFunded, err := r.findFundedCounters(complete)
 	if err != nil {
 		return err

@@ -56,6 +56,12 @@ type rewindMember struct {
 	tagCount int
 	// isLegacy is set if the command had several entries, as below cluster version 5. Its shards were independent.
 	isLegacy bool
+	// isMerged is set if the transaction can also have commands of clients, like a unit of a removal.
+	isMerged bool
+	// lacksWrites is set if a later transaction has writes of the command, as in a removal of version.V5.
+	lacksWrites bool
+	// deferred is complete after the segment before the rewind.
+	deferred deferredTransactions
 }
 
 // findRewindMember returns nil unless t has the end of a restore or a revert that may have several shards.
@@ -63,7 +69,7 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 	if t.IsCommand || t.Part.IsSet() {
 		return nil, nil
 	}
-	member := &rewindMember{shard: t.Shard, version: t.Version, epoch: t.Epoch}
+	member := &rewindMember{shard: t.Shard, version: t.Version, epoch: t.Epoch, isMerged: t.IsMerged}
 	var ends, writeMarkers []command.RequestRecord
 	var firstTag []byte
 	for piece, err := range t.IteratePieces {
@@ -71,11 +77,13 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 			return nil, err
 		}
 		for index := range piece.Writes {
+			member.isMerged = member.isMerged || piece.Writes[index].Version != t.Version
 			if tag := topology.GetRoutingKey(piece.Writes[index].Key); member.tagCount < 2 && !bytes.Equal(tag, firstTag) {
 				member.tagCount, firstTag = member.tagCount+1, bytes.Clone(tag)
 			}
 		}
 		for _, request := range piece.Requests {
+			member.isMerged = member.isMerged || request.Result.Version != t.Version
 			if isEnd := request.IsEndMarker(); isEnd && request.GetRewindShardCount() != 1 {
 				ends = append(ends, request.GetOriginalEnd())
 			} else if !isEnd && command.IsRewindRequestID(request.RequestID) {
@@ -99,6 +107,15 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 	return member, nil
 }
 
+// markIncompleteMembers takes the members of a shard that precede t.
+func markIncompleteMembers(members []*rewindMember, t *Transaction) {
+	for _, request := range t.listRewindRequests() {
+		for _, member := range members {
+			member.lacksWrites = member.lacksWrites || !request.IsEndMarker() && request.Result.Version == member.version
+		}
+	}
+}
+
 // droppedRewind is a restore or a revert of several shards, of which some member has a write.
 type droppedRewind struct {
 	id             rewindID
@@ -108,13 +125,15 @@ type droppedRewind struct {
 	shardCount int
 	// installedShards already have the command, for example because the promotion has retained it there.
 	installedShards map[base.ShardID]bool
+	// boundaries has those that differ from the default of getBoundary.
+	boundaries map[base.ShardID]rewindBoundary
 }
 
 // isComplete reports whether all shards have r once its members are back.
 func (r *droppedRewind) isComplete() bool {
 	count := len(r.installedShards)
 	for _, member := range r.members {
-		if !r.installedShards[member.shard] {
+		if !r.installedShards[member.shard] && !member.lacksWrites {
 			count++
 		}
 	}
@@ -153,10 +172,10 @@ func (r *droppedRewind) inferShardCount(clusterShardCount int) int {
 
 // completeMarkers gives the end of r in t what only other shards may tell, so that the shard records it.
 func (r *droppedRewind) completeMarkers(t *Transaction) {
-	completeRequests := func(requests []command.RequestRecord) []command.RequestRecord {
-		requests = slices.Clone(requests)
-		for index := range requests {
-			request := &requests[index]
+	t.modifyPieces(func(piece *command.Reapplication) {
+		piece.Requests = slices.Clone(piece.Requests)
+		for index := range piece.Requests {
+			request := &piece.Requests[index]
 			if !request.IsEndMarker() {
 				continue
 			}
@@ -168,20 +187,7 @@ func (r *droppedRewind) completeMarkers(t *Transaction) {
 				request.SetRewindShardCount(r.shardCount)
 			}
 		}
-		return requests
-	}
-	t.Requests = completeRequests(t.Requests)
-	if pieces := t.Pieces; pieces != nil {
-		t.Pieces = func(yield func(*command.Reapplication, error) bool) {
-			pieces(func(piece *command.Reapplication, err error) bool {
-				if err == nil && len(piece.Requests) > 0 {
-					piece = new(*piece)
-					piece.Requests = completeRequests(piece.Requests)
-				}
-				return yield(piece, err)
-			})
-		}
-	}
+	})
 }
 
 // rewindSequence is in the order of execution. It divides all transactions into segments: segment N precedes element N, and
@@ -286,28 +292,4 @@ func (rewinds rewindSequence) findRewind(shard base.ShardID, version base.Versio
 		}
 	}
 	return nil
-}
-
-// findSegments returns the range of the segments that the log of shard allows for a transaction with version. A shard without a
-// member has retained that rewind, so a transaction of one shard is in the last.
-func (rewinds rewindSequence) findSegments(shard base.ShardID, version base.Version) (first, last int) {
-	for index, r := range rewinds {
-		if member := r.membersByShard[shard]; member != nil && member.version > version {
-			return first, index
-		} else if member != nil {
-			first = index + 1
-		}
-	}
-	return first, len(rewinds)
-}
-
-// findMultiTagSegment puts m after a rewind if any shard has prepared it after that. A transaction that has written a key with the
-// prefix before the rewind was prepared in all its shards before the first of them committed the rewind.
-func (rewinds rewindSequence) findMultiTagSegment(m *multiTagTransaction) int {
-	first, last := 0, len(rewinds)
-	for _, part := range m.parts {
-		partFirst, partLast := rewinds.findSegments(part.Shard, part.getVoteVersion())
-		first, last = max(first, partFirst), min(last, partLast)
-	}
-	return max(first, last)
 }

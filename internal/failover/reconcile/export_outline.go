@@ -75,6 +75,7 @@ func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) erro
 		o.needsProgress = o.needsProgress || t.After != 0
 		return nil
 	}
+	markIncompleteMembers(o.rewindMembers, t)
 	if member, err := findRewindMember(t); err != nil {
 		return err
 	} else if member != nil && !t.isRetained {

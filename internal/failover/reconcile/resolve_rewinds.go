@@ -75,28 +75,49 @@ func (r *resolver) applyItems(l *WorkList, items []WorkItem) error {
 	if err != nil {
 		return err
 	}
-	segments, members := make([][]WorkItem, len(rewinds)+1), map[*droppedRewind][]WorkItem{}
+	members := map[*droppedRewind][]WorkItem{}
 	for _, item := range items {
 		if rewind := rewinds.findItemRewind(&item); rewind != nil {
 			members[rewind] = append(members[rewind], item)
 		}
 	}
-	for _, item := range items {
-		_, segment := rewinds.findSegments(item.Shard, item.Version)
-		if item.ID.Sequence != 0 { // Only its rank relates it to all shards.
-			isLater := func(rewind *droppedRewind) bool { return compareRanks(&item, &members[rewind][0]) < 0 }
-			segment = (slices.IndexFunc(rewinds, isLater) + len(segments)) % len(segments)
-		}
-		if rewinds.findItemRewind(&item) == nil {
-			segments[segment] = append(segments[segment], item)
-		}
-	}
+	segments, err := l.divideItems(items, rewinds, members)
 	for index := 0; index < len(segments) && err == nil; index++ {
 		if err = l.VisitTransactions(segments[index], r.addItem); err == nil && index < len(rewinds) {
 			err = r.applyRewind(l, rewinds, index, members[rewinds[index]])
 		}
 	}
 	return err
+}
+
+// divideItems returns, by segment, the elements of items that are not in members. None precedes an earlier one of its keys.
+func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members map[*droppedRewind][]WorkItem) ([][]WorkItem, error) {
+	if len(rewinds) == 0 {
+		return [][]WorkItem{items}, nil
+	}
+	segments, segmentsByKey := make([][]WorkItem, len(rewinds)+1), map[uint64]int{}
+	others := slices.DeleteFunc(slices.Clone(items), func(item WorkItem) bool { return rewinds.findItemRewind(&item) != nil })
+	err := l.VisitTransactions(others, func(item *WorkItem, t *Transaction) error {
+		if t == nil { // It is resolved.
+			segments[0] = append(segments[0], *item)
+			return nil
+		}
+		segment := rewinds.findSegment(item.Shard, item.Version)
+		if item.ID.Sequence != 0 { // Only its rank relates it to all shards.
+			isLater := func(rewind *droppedRewind) bool { return compareRanks(item, &members[rewind][0]) < 0 }
+			segment = (slices.IndexFunc(rewinds, isLater) + len(segments)) % len(segments)
+		}
+		var hashes []uint64
+		err := visitAccesses(t, func(hash uint64, _ []byte, _ *command.Addition) {
+			segment, hashes = max(segment, segmentsByKey[hash]), append(hashes, hash)
+		})
+		for _, hash := range hashes {
+			segmentsByKey[hash] = segment
+		}
+		segments[segment] = append(segments[segment], *item)
+		return err
+	})
+	return segments, err
 }
 
 // applyRewind executes all members of the rewind at index, or gives each the outcome that prevents one.

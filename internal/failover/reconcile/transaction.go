@@ -56,6 +56,38 @@ func (t *Transaction) IteratePieces(yield func(*command.Reapplication, error) bo
 	}
 }
 
+// modifyPieces passes t.Reapplication and a shallow copy of each later piece to modify, which must not change their elements.
+func (t *Transaction) modifyPieces(modify func(piece *command.Reapplication)) {
+	modify(&t.Reapplication)
+	if pieces := t.Pieces; pieces != nil {
+		t.Pieces = func(yield func(*command.Reapplication, error) bool) {
+			pieces(func(piece *command.Reapplication, err error) bool {
+				if err == nil {
+					piece = new(*piece)
+					modify(piece)
+				}
+				return yield(piece, err)
+			})
+		}
+	}
+}
+
+// limitVersions lowers the versions of t, its writes and its results to limit.
+func (t *Transaction) limitVersions(limit base.Version) {
+	if t.Version <= limit {
+		return
+	}
+	t.modifyPieces(func(piece *command.Reapplication) {
+		piece.Version, piece.Writes, piece.Requests = limit, slices.Clone(piece.Writes), slices.Clone(piece.Requests)
+		for index := range piece.Writes {
+			piece.Writes[index].Version = min(piece.Writes[index].Version, limit)
+		}
+		for index := range piece.Requests {
+			piece.Requests[index].Result.Version = min(piece.Requests[index].Result.Version, limit)
+		}
+	})
+}
+
 // maxCommandSize holds any client's transaction with the versions, expiry times and sums that an export adds. It is within
 // the size limit of a gRPC request.
 const maxCommandSize = command.MaxRequestSize + 240<<10

@@ -72,3 +72,12 @@ func TestRemovalKeepsRevertOfVersion3Whole(t *testing.T) {
 	require.Len(t, pieces[0].Writes, 42)
 	require.Len(t, removeRevert(t, version.V4, 40), 41)
 }
+
+func TestRemovalKeepsEndOfJobWithItsReplacedWrites(t *testing.T) {
+	end := command.MakeRewindEnd(&command.Rewind{First: 1, End: 2, IsFinished: true}, 5)
+	write := command.RequestRecord{RequestID: command.MakeRewindJobRequestID(1), Result: command.Result{Version: 5}}
+	for _, items := range [][]removalItem{{{unit: 5, request: &end}, {unit: 8, request: &write}}, {{unit: 8, request: &write}, {unit: 5, request: &end}}} {
+		orderRewindEnds(items)
+		require.Equal(t, []base.Version{8, 8}, []base.Version{items[0].unit, items[1].unit})
+	}
+}

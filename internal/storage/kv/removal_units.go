@@ -194,15 +194,20 @@ func addExpiredRequests(remembered, rewindRequests []command.RequestRecord) []co
 }
 
 // orderRewindEnds keeps the end of a restore or a revert from preceding one of its writes, whose unit can include a later
-// command. The writes before such an end would count as the whole revert. requests is sorted by Result.Version.
+// command. The writes before such an end would count as the whole revert. requests is sorted by Result.Version, which the
+// writes of a job share with its end.
 func orderRewindEnds(requests []removalItem) {
 	var lastUnit base.Version
-	for index := range requests {
-		switch item := &requests[index]; {
-		case item.request.IsRevertEnd() || item.request.IsRestoreEnd():
+	isEnd := func(item *removalItem) bool { return item.request.IsRevertEnd() || item.request.IsRestoreEnd() }
+	for index, next := 0, 0; index < len(requests); index++ {
+		item := &requests[index]
+		for ; next < len(requests) && requests[next].request.Result.Version <= item.request.Result.Version; next++ {
+			if write := &requests[next]; !isEnd(write) && command.IsRewindRequestID(write.request.RequestID) {
+				lastUnit = max(lastUnit, write.unit)
+			}
+		}
+		if isEnd(item) {
 			item.unit = max(item.unit, lastUnit)
-		case command.IsRewindRequestID(item.request.RequestID):
-			lastUnit = max(lastUnit, item.unit)
 		}
 	}
 }

@@ -40,8 +40,10 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 	if err := t.loadPartHistory(part); err != nil {
 		return command.Result{}, err
 	}
-	if t.presence == presencePart {
-		return command.Result{Status: command.StatusPartRecovered}, nil
+	if t.presence == presencePart { // Below version.V6, the request ID of a reapplied transaction looks like that of a retained part.
+		if isExecuted, err := t.findExecutedMark(); !isExecuted || !t.header.Part.IsHome() || err != nil {
+			return command.Result{Status: command.StatusPartRecovered}, err
+		}
 	}
 	if t.header.Part.IsHome() {
 		if result, err := t.findWholeDecision(); result.Status != 0 || err != nil {
@@ -77,25 +79,30 @@ func (t *Transaction) loadPartHistory(part *command.Reapplication) error {
 	return t.loadPresence(part)
 }
 
+// findExecutedMark reports whether an export has executed the transaction again, which only its home records.
+func (t *Transaction) findExecutedMark() (isFound bool, err error) {
+	for generation := t.header.Generation - 1; generation <= t.header.Generation+1 && !isFound && err == nil; generation++ {
+		isFound, err = t.selectRecords(generation).findMark(AppendID(nil, t.header.GetID()), markExecuted)
+	}
+	return isFound, err
+}
+
 // findWholeDecision follows loadHistory. It returns the zero value unless the transaction is present, or the work list decides it.
 func (t *Transaction) findWholeDecision() (command.Result, error) {
 	isPresent := t.presence == presenceWhole || t.item.State == ItemApplied
 	if t.presence == presenceWhole { // A rerun must find that after the release of the request IDs.
 		t.records.storeMark(AppendID(nil, t.header.GetID()), markRetried, t.context.Version)
 	}
-	for generation := t.header.Generation - 1; generation <= t.header.Generation+1 && !isPresent; generation++ {
-		var err error
-		if isPresent, err = t.selectRecords(generation).findMark(AppendID(nil, t.header.GetID()), markExecuted); err != nil {
-			return command.Result{}, err
-		}
-	}
+	var err error
 	if !isPresent {
-		var err error
-		if isPresent, err = t.records.findMark(AppendID(nil, t.header.GetID()), markRetried); err != nil {
-			return command.Result{}, err
-		}
+		isPresent, err = t.findExecutedMark()
+	}
+	if !isPresent && err == nil {
+		isPresent, err = t.records.findMark(AppendID(nil, t.header.GetID()), markRetried)
 	}
 	switch {
+	case err != nil:
+		return command.Result{}, err
 	case isPresent:
 		if t.item.State == ItemOpen && t.header.Action == command.ReapplyTransaction { // The prepare is the last command of its run.
 			t.closeWorkItem(ItemApplied)

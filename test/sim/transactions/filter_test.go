@@ -20,6 +20,7 @@ const (
 	itemRaft            = 1
 	itemEpoch           = 4
 	itemRaftWithEntries = 5
+	itemJob             = 7
 	itemTransaction     = 8
 )
 
@@ -84,7 +85,7 @@ func (f *fixture) filterFrame(frame *sim.Frame) bool {
 		require.NoError(f.t, err)
 		kept[wire.HeaderSize] &^= frameFlagCompressed
 	}
-	for len(remaining) > 0 && slices.Contains([]byte{itemRaft, itemEpoch, itemRaftWithEntries, itemTransaction}, remaining[0]) {
+	for len(remaining) > 0 && slices.Contains([]byte{itemRaft, itemEpoch, itemRaftWithEntries, itemJob, itemTransaction}, remaining[0]) {
 		reader := codec.MakeReader(remaining)
 		next := &item{frame: frame, kind: reader.ReadUint8(), shard: base.ShardID(reader.ReadUvarint())}
 		if next.kind == itemTransaction {

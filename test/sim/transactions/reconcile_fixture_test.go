@@ -150,7 +150,11 @@ func (d *disaster) commitTransfer(source, target base.ShardID, amount int64, wri
 
 // readItem returns the zero value for an absent key.
 func (d *disaster) readItem(shard base.ShardID, name string) command.Item {
-	response := d.retryRequest(command.Request{Shard: shard, Query: command.Query{Kind: command.QueryGet, Key: d.makeKey(shard, name)}})
+	return d.readKey(shard, d.makeKey(shard, name))
+}
+
+func (d *disaster) readKey(shard base.ShardID, key []byte) command.Item {
+	response := d.retryRequest(command.Request{Shard: shard, Query: command.Query{Kind: command.QueryGet, Key: key}})
 	return append(response.Page.Items, command.Item{})[0]
 }
 

@@ -45,6 +45,11 @@ func (d *disaster) createRevertTarget() revertTarget {
 
 // commitRewind returns the balances with prefix to target, as `revert` does. With a zero epoch it is a restore without request IDs.
 func (d *disaster) commitRewind(prefix string, target revertTarget) {
+	d.waitForRewind(d.decideRewind(prefix, target, d.getAccount))
+}
+
+// decideRewind is commitRewind for one key in each shard. It returns before the installation.
+func (d *disaster) decideRewind(prefix string, target revertTarget, getKey func(base.ShardID) []byte) command.JobID {
 	writers := make([]command.JobWriter, d.Options.ShardCount)
 	descriptor := command.RewindDescriptor{Target: target.epoch, ShardCount: len(writers)}.Encode()
 	id := command.JobID(d.GetTime())
@@ -57,15 +62,19 @@ func (d *disaster) commitRewind(prefix string, target revertTarget) {
 	decision.Version = d.submitJobCommand(0, &command.JobCommand{Operation: command.JobBegin, ID: decision.ID, Kind: command.JobDecision}).Version
 	for shard := range base.ShardID(len(writers)) {
 		part := command.RewindPart{ComparedEpoch: compared, Rewinds: []command.Rewind{{Prefix: []byte(prefix), First: target.epoch, End: compared, IsFinished: true}}}
-		if item, value := d.readItem(shard, "balance"), target.values[string(d.getAccount(shard))]; string(item.Value) != value {
-			write := command.Write{Key: d.getAccount(shard), Value: []byte(value), Delete: value == ""}
+		if item, value := d.readKey(shard, getKey(shard)), target.values[string(getKey(shard))]; string(item.Value) != value {
+			write := command.Write{Key: getKey(shard), Value: []byte(value), Delete: value == ""}
 			part.Writes = []command.RewindWrite{{Write: write, ReplacedVersion: item.Version}}
 		}
 		d.submitJobCommand(shard, writers[shard].MakeStage(command.AppendRewindPart(nil, &part), false))
 		require.Equal(d.t, command.StatusJobPrepared, d.submitJobCommand(shard, writers[shard].MakePrepare(decision)).Status)
 	}
 	d.submitJobCommand(0, &command.JobCommand{Operation: command.JobDecide, ID: decision.ID, Decision: decision})
-	for shard := range base.ShardID(len(writers)) {
+	return id
+}
+
+func (d *disaster) waitForRewind(id command.JobID) {
+	for shard := range base.ShardID(d.Options.ShardCount) {
 		d.PollUntil("the installation", time.Minute, func() bool {
 			return d.submitJobCommand(shard, &command.JobCommand{Operation: command.JobQuery, ID: id}).Status == command.StatusApplied
 		})
