@@ -47,3 +47,31 @@ func TestEntryThatWritesManyKeysIsLarge(t *testing.T) {
 	s.finishStep(prepare)
 	require.True(t, command.IsLarge(s.proposeStep(resolve)))
 }
+
+// testExpiration is the removal of testKey.
+type testExpiration struct{ proposalCount int }
+
+func (e *testExpiration) GetCommand() []byte {
+	return command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: testKey, Delete: true}}})
+}
+func (e *testExpiration) CheckExpiry() bool { return false }
+func (e *testExpiration) Propose()          { e.proposalCount++ }
+func (e *testExpiration) Fail()             { panic("the leadership refuses no request") }
+
+// The table lacks the intent of a prepare that is not applied. An expiration after that entry would meet its lock, and have no effect.
+func TestExpirationWaitsForUnappliedPrepare(t *testing.T) {
+	s, expiration := newTestShard(t, 1), &testExpiration{}
+	prepare, resolve := makeStep(transaction.StepPrepare, 2), makeStep(transaction.StepResolve, 1)
+	require.NotNil(t, s.proposeStep(prepare))
+	s.QueueExpiration(expiration)
+	require.NotNil(t, s.proposeStep(resolve))
+	require.Zero(t, expiration.proposalCount, "the prepare of attempt 2 is not applied")
+
+	s.finishStep(prepare)
+	s.finishStep(resolve)
+	s.participant.Advance()
+	require.Zero(t, expiration.proposalCount, "attempt 2 has an intent")
+
+	require.NotNil(t, s.proposeStep(makeStep(transaction.StepResolve, 2)))
+	require.Equal(t, 1, expiration.proposalCount)
+}

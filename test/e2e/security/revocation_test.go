@@ -61,11 +61,12 @@ func TestRestartedNodeServesNoCertificateWhoseRevocationItMissed(t *testing.T) {
 }
 
 // Without west-2, the peers are too few to admit west-1. It serves snapshots, and forwards other requests.
+// Both controllers stop, because one without a quorum still sends the revoked names.
 func TestRestartedNodeLearnsMissedRevocationFromPeers(t *testing.T) {
 	f := startPrivilegeFixture(t)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1", "west-2"))
 	f.RequireRefusal(1, "have not confirmed it", "cert", "revoke", "limited")
-	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-controller-1"))
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, "east-controller-1", "west-controller-1"))
 	stopPuts := f.countServedPuts("limited", "west-1")
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, "west-1"))
 	f.WaitForLogText("west-1", "serves only snapshots")

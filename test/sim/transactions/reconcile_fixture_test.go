@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/ops/exportfile"
@@ -38,6 +39,21 @@ func newDisaster(t *testing.T, c *sim.Cluster) *disaster {
 func runDisaster(t *testing.T, script func(d *disaster)) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 4}, func(c *sim.Cluster) { script(newDisaster(t, c)) })
+}
+
+// runVersion5Disaster is runDisaster with the history of version.V5. Only the secondary site has this binary, which a promotion needs.
+func runVersion5Disaster(t *testing.T, script func(d *disaster)) {
+	t.Parallel()
+	options := sim.Options{Seed: *simtest.FirstSeed, ShardCount: 4, Versions: version.Range{Min: version.V4, Max: version.V5}}
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		for _, p := range c.GetSite(simtest.West) {
+			p.Kill()
+			p.Versions = version.Range{}
+			p.Start()
+		}
+		c.WaitUntilSettled()
+		script(newDisaster(t, c))
+	})
 }
 
 // enterAsync returns at a time from which a consistent promotion removes the writes of the next 100 ms.

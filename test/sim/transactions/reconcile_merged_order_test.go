@@ -11,34 +11,36 @@ import (
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
-// The history exports both puts as one transaction, with a version between the prepare and the resolve of the addition.
+// The history of version.V5 exports both puts as one transaction, with a version between the prepare and the resolve of the addition.
 func TestReturnedAdditionFollowsPutsMergedAcrossItsPrepare(t *testing.T) {
 	t.Parallel()
 	for name, loseTransactions := range map[string]transactionLoss{"dropped": dropTransactions, "removed": removeSlowTransactions, "without entries": dropWithoutEntries} {
-		t.Run(name, func(t *testing.T) {
-			runDisaster(t, func(d *disaster) {
-				var expected map[string]string
-				loseTransactions(d, simtest.HeldPromotion, func() {
-					for home := range limitShard {
-						counter, note := fmt.Sprint("counter", home), fmt.Sprint("note", home)
-						// The puts depend on this transaction, so their rank exceeds that of an addition without dependencies.
-						d.commitWrites(d.makeNote(home, note, "0"), d.makeNote(limitShard, note, "0"))
-						d.RunFor(time.Second)
-						d.commitWrites(d.makeNote(limitShard, counter, "50"), d.makeNote(limitShard, note, "1"))
-						resolves := d.dropSteps(limitShard, transaction.StepResolve)
-						d.commitWrites(d.makeNote(home, counter, "1"), d.makeLimitAddition(counter, 1, 1000))
-						d.commitWrites(d.makeNote(limitShard, note, "2"))
-						resolves.release()
-						d.RunFor(3 * time.Second)
-						require.Equal(d.t, "51", d.readNote(limitShard, counter))
-					}
-					expected = d.readAllValues()
-				})
-				require.Empty(d.t, d.applyExports())
-				require.Equal(d.t, expected, d.readAllValues())
-			})
-		})
+		script := func(d *disaster) { d.checkAdditionBetweenPuts(loseTransactions) }
+		t.Run(name, func(t *testing.T) { runDisaster(t, script) })
+		t.Run(name+" at version 5", func(t *testing.T) { runVersion5Disaster(t, script) })
 	}
+}
+
+func (d *disaster) checkAdditionBetweenPuts(loseTransactions transactionLoss) {
+	var expected map[string]string
+	loseTransactions(d, simtest.HeldPromotion, func() {
+		for home := range limitShard {
+			counter, note := fmt.Sprint("counter", home), fmt.Sprint("note", home)
+			// The puts depend on this transaction, so their rank exceeds that of an addition without dependencies.
+			d.commitWrites(d.makeNote(home, note, "0"), d.makeNote(limitShard, note, "0"))
+			d.RunFor(time.Second)
+			d.commitWrites(d.makeNote(limitShard, counter, "50"), d.makeNote(limitShard, note, "1"))
+			resolves := d.dropSteps(limitShard, transaction.StepResolve)
+			d.commitWrites(d.makeNote(home, counter, "1"), d.makeLimitAddition(counter, 1, 1000))
+			d.commitWrites(d.makeNote(limitShard, note, "2"))
+			resolves.release()
+			d.RunFor(3 * time.Second)
+			require.Equal(d.t, "51", d.readNote(limitShard, counter))
+		}
+		expected = d.readAllValues()
+	})
+	require.Empty(d.t, d.applyExports())
+	require.Equal(d.t, expected, d.readAllValues())
 }
 
 // A part is answered before it is written. A sum that overtakes it gets a new version, which must not count as a client's.
