@@ -21,4 +21,4 @@ A model-run independent test found both. `TestRandomRetriesAfterPartialReverts` 
 | How it showed | Cause | Fix |
 |---|---|---|
 | About 22% of the retries of partly reverted transfers were replayed as successes | Another shard rejected its prepare before the home voted. The decide of that rejection found the success by the first key alone, and the inspection skipped the home | A success from such a decide is inspected in the home too. That costs one entry, beside those of the other shards |
-| After a revert and a promotion without a loss, 85 of 100 retries failed with `partly_applied` | Any receipt from before the home's recovery counted as a loss by that recovery | The home reports the epoch of its last success. Only a later receipt gives `partly_applied` |
+| After a revert and a promotion without a loss, 85 of 100 retries failed with `partly_applied` | Any receipt from before the home's recovery counted as a loss by that recovery | The home reports the epoch of its last success. Only a later receipt gives `partly_applied` (`TestRetryOfSplitSecondExecutionIsPartlyApplied`) |

@@ -165,3 +165,16 @@ func applyAfterSplitRetry(t *testing.T, beforeApply func(*disaster)) {
 		require.Equal(t, reconcile.ReasonPartsMissing, summary.Conflicts[0].Reason)
 	})
 }
+
+// The home remembers only the reverted execution, so the promotion explains the receipt of the second.
+func TestRetryOfSplitSecondExecutionIsPartlyApplied(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		target := d.createRevertTarget()
+		transfer := d.commitTransfer(0, 1, 30)
+		d.waitUntilForgotten()
+		d.commitRewind("", target)
+		d.splitAtPromotion(0, func() { require.False(t, d.retryRequest(transfer).Result.Replayed) })
+		require.Equal(t, command.StatusPartlyApplied, d.retryRequest(transfer).Result.Status)
+		d.requireBalances(100, 130)
+	})
+}
