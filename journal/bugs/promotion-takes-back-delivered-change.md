@@ -11,3 +11,8 @@
 **Test.** `TestPromotionWaitsForOnlyNodeWithDeliveredWrite`.
 
 **Cost.** One more step in such a promotion.
+
+## The dry run omitted the refusal
+
+A model-run independent test of that fix found that both commands which the dry run printed were refused, with the advice for unavailable shards. The dry run discarded this refusal, and those for missing replicas too.
+It now lists them under `refusals` and adds the flag to its next steps, and the error has its own advice. The test above and `TestDryRunWithRefusalAddsConfirmationToEachStep` show it. The cost is one field of the report.

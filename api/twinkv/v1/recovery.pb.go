@@ -313,6 +313,8 @@ type PromotionReport struct {
 	ShardCount            uint32   `protobuf:"varint,16,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	UnavailableShardCount uint32   `protobuf:"varint,17,opt,name=unavailable_shard_count,json=unavailableShardCount,proto3" json:"unavailable_shard_count,omitempty"`
 	DryRun                bool     `protobuf:"varint,18,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Only a dry run sets it: the missing replicas and feed changes for which the real run would require --confirm-data-loss.
+	Refusals []string `protobuf:"bytes,240,rep,name=refusals,proto3" json:"refusals,omitempty"`
 	// The shards that may lack an acknowledged write.
 	Shards []*AffectedShard `protobuf:"bytes,19,rep,name=shards,proto3" json:"shards,omitempty"`
 	// One of proven, if machines established the verdict, and attested, if it rests on what an operator entered.
@@ -514,6 +516,13 @@ func (x *PromotionReport) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *PromotionReport) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
 }
 
 func (x *PromotionReport) GetShards() []*AffectedShard {
@@ -1298,7 +1307,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xc7\f\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xe4\f\n" +
 	"\x0fPromotionReport\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\"\n" +
 	"\rlast_state_id\x18\x02 \x01(\x04R\vlastStateId\x12\x1b\n" +
@@ -1322,7 +1331,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\vshard_count\x18\x10 \x01(\rR\n" +
 	"shardCount\x126\n" +
 	"\x17unavailable_shard_count\x18\x11 \x01(\rR\x15unavailableShardCount\x12\x17\n" +
-	"\adry_run\x18\x12 \x01(\bR\x06dryRun\x120\n" +
+	"\adry_run\x18\x12 \x01(\bR\x06dryRun\x12\x1b\n" +
+	"\brefusals\x18\xf0\x01 \x03(\tR\brefusals\x120\n" +
 	"\x06shards\x18\x13 \x03(\v2\x18.twinkv.v1.AffectedShardR\x06shards\x12\x14\n" +
 	"\x05basis\x18\x14 \x01(\tR\x05basis\x124\n" +
 	"\n" +

@@ -124,6 +124,8 @@ func explainRecoveryError(err error) error {
 	case errors.Is(err, promotion.ErrLongerLogsDropped):
 		return fmt.Errorf("%w\nStart any missing node, or bring the other site back. If neither is possible, pass "+
 			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr reconcile' then finds those writes only on the disks of the other voters", err)
+	case errors.Is(err, promotion.ErrFeedChangesMissing):
+		return fmt.Errorf("%w\nStart those nodes on their current disks. If that is impossible, pass --confirm-data-loss CLUSTER_NAME", err)
 	case errors.Is(err, promotion.ErrShardsUncovered):
 		return fmt.Errorf("%w\nStart the missing nodes, or bring the primary site back. If neither is possible, pass "+
 			"--confirm-data-loss CLUSTER_NAME; 'twinkv dr import' can later restore the unavailable shards from any surviving disk", err)

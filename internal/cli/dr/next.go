@@ -55,13 +55,25 @@ func listStepsAfterFence(command *cobra.Command) []nextStep {
 }
 
 func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
-	isChosen := command.Flags().Changed("consistent") || command.Flags().Changed("hold-writes")
 	if report.MultiTagTransactions == verdict.TransactionsPossiblyPartial && !command.Flags().Changed("confirm-data-loss") {
 		return []nextStep{{
 			"only if no missing node can return, keep every surviving write, and hold client writes until the audit of partial transactions",
 			formatWithoutDryRun(command, "--consistent=false", "--hold-writes", "--confirm-data-loss", report.ClusterName),
 		}}
 	}
+	steps := listPromotionModes(command, report)
+	if len(report.Refusals) > 0 {
+		for index, step := range steps {
+			steps[index] = nextStep{
+				"only if no missing node or disk can return, " + step.description, step.commandLine + " --confirm-data-loss " + quoteWord(report.ClusterName),
+			}
+		}
+	}
+	return steps
+}
+
+func listPromotionModes(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
+	isChosen := command.Flags().Changed("consistent") || command.Flags().Changed("hold-writes")
 	if isChosen || report.Verdict != verdict.PossibleDataLoss {
 		return []nextStep{{"promote site " + report.PromotedSite, formatWithoutDryRun(command)}}
 	}

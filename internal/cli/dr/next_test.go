@@ -62,6 +62,15 @@ func TestDryRunOffersOnlyPossiblePromotions(t *testing.T) {
 	}
 }
 
+func TestDryRunWithRefusalAddsConfirmationToEachStep(t *testing.T) {
+	report := &twinkvv1.PromotionReport{ClusterName: "dev", Verdict: verdict.PossibleDataLoss, Refusals: []string{"the feed"}}
+	steps := listPromotionChoices(parseCommand(t, "dr", "promote", "--dry-run"), report)
+	require.Len(t, steps, 2)
+	for _, step := range steps {
+		require.Contains(t, strings.Join(listStepArguments(t, step), " "), " --confirm-data-loss dev")
+	}
+}
+
 // A primary site that restarts without the secondary site has a stale status too.
 func TestCoverageOffersFenceOnlyIfTargetHasReplica(t *testing.T) {
 	for coveredCount, expectedCommand := range map[int]string{0: "status", 1: "dr fence --confirm-primary-fenced dev --no-evidence"} {

@@ -107,7 +107,7 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 	command.Flags().BoolVar(&options.HoldWrites, "hold-writes", false, "refuse client writes until 'dr resume-writes'")
 	command.Flags().BoolVar(&options.AllowMissingNodes, "allow-missing-nodes", false, "proceed without nodes that stopped answering after the fence")
 	cmdutil.AddDataLossFlag(command, &options.ConfirmDataLoss, "proceed although the secondary site has no replica of some shards, an earlier promotion is unfinished,\n"+
-		"or multi-tag transactions may be kept in part")
+		"changes that the feed has delivered may be dropped, or multi-tag transactions may be kept in part")
 	command.Flags().BoolVar(&options.ConfirmDisksIntact, "confirm-disks-intact", false,
 		"state that no restarted node runs on an older copy of its disk; the verdict is then attested")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -161,6 +161,9 @@ func newReportCommand(globals *cmdutil.Globals) *cobra.Command {
 
 func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 	addVerdictRows(t, report.Verdict, report.Summary, report.DryRun)
+	for _, refusal := range report.Refusals {
+		t.AddRow("Needs --confirm-data-loss:", strings.ReplaceAll(refusal, "\n", "; "))
+	}
 	for _, amendment := range report.Amendments {
 		t.AddRow("Amended:", amendment.Time.AsTime().Format(time.RFC3339)+": "+amendment.Evidence)
 		t.AddRow("", amendment.Change)

@@ -109,7 +109,7 @@ func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmati
 // checkFeedCoverage refuses to take back what the default feed may have delivered while one secondary replica was behind.
 func checkFeedCoverage(view *failover.ClusterView, assessment *proof.Assessment, missingNodes []string, options PromoteOptions) error {
 	shardCount := assessment.CountShardsBelowFloor()
-	if view.Settings.FeedRetention == 0 || len(missingNodes) == 0 || shardCount == 0 || options.DryRun {
+	if view.Settings.FeedRetention == 0 || len(missingNodes) == 0 || shardCount == 0 {
 		return nil
 	}
 	if isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss); err != nil || isConfirmed {

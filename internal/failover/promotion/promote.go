@@ -66,6 +66,14 @@ func (o PromoteOptions) checkConsistency(plan *failoverpb.Plan) error {
 	return nil
 }
 
+// collectRefusals returns err, except that a dry run gets the text of an ErrShardsUncovered for its report instead.
+func (o PromoteOptions) collectRefusals(err error) ([]string, error) {
+	if o.DryRun && errors.Is(err, ErrShardsUncovered) {
+		return []string{err.Error()}, nil
+	}
+	return nil, err
+}
+
 func (o PromoteOptions) lacksExport(plan *failoverpb.Plan) bool {
 	return o.Exports != nil && plan.GetReport().GetRemoval().GetExportPath() != "" && !o.Exports.HasExport(plan)
 }
@@ -205,13 +213,15 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 				ErrNodesMissing, strings.Join(missing, ", ")), cause)
 		}
 		coverage, err := computeCoverage(view, view.GetSecondarySite(), survivors)
-		if err := cmp.Or(err, checkCoverage(view, coverage, options.ConfirmDataLoss)); err != nil && !options.DryRun {
+		refusals, err := options.collectRefusals(cmp.Or(err, checkCoverage(view, coverage, options.ConfirmDataLoss)))
+		if err != nil {
 			return nil, err
 		}
 		plan, err := buildPlan(c, view, survivors, options)
 		if err != nil {
 			return nil, err
 		}
+		plan.Report.Refusals = append(refusals, plan.Report.Refusals...)
 		proposal = failoverpb.NewProposal(proposal.Ballot, plan)
 	}
 	if options.DryRun {

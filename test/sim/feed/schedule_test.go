@@ -227,6 +227,9 @@ func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
 		_, err := promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.ErrorIs(t, err, promotion.ErrFeedChangesMissing)
 		require.ErrorContains(t, err, voter.Spec.Name)
+		preview, previewErr := promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
+		require.NoError(t, previewErr)
+		require.Equal(t, []string{err.Error()}, preview.Refusals)
 
 		simtest.Release(voter)
 		f.RunFor(3 * time.Second)
