@@ -16,3 +16,8 @@
 
 A model-run independent test of that fix found that both commands which the dry run printed were refused, with the advice for unavailable shards. The dry run discarded this refusal, and those for missing replicas too.
 It now lists them under `refusals` and adds the flag to its next steps, and the error has its own advice. The test above and `TestDryRunWithRefusalAddsConfirmationToEachStep` show it. The cost is one field of the report.
+
+## A rolled-back node bypassed the refusal
+
+The same test restarted the only node with the changes on an earlier copy of its disk. The refusal needed a missing node, so 26 of 64 changes were taken back without a confirmation.
+It now also counts rolled-back nodes, and restarted ones whose disks are neither verified nor attested. During a switchover an intact restart looks the same, so only a witnessed rollback counts then. `TestPromotionWithRolledBackNodeNeedsConfirmation` shows it.

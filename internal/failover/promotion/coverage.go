@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -107,16 +108,22 @@ func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmati
 }
 
 // checkFeedCoverage refuses to take back what the default feed may have delivered while one secondary replica was behind.
-func checkFeedCoverage(view *failover.ClusterView, assessment *proof.Assessment, missingNodes []string, options PromoteOptions) error {
-	shardCount := assessment.CountShardsBelowFloor()
+func checkFeedCoverage(
+	view *failover.ClusterView, survivors []failover.NodeResponse, assessment *proof.Assessment, report *twinkvv1.PromotionReport, options PromoteOptions,
+) error {
+	shardCount, missingNodes := assessment.CountShardsBelowFloor(), slices.Concat(report.MissingNodes, report.RolledBackNodes)
+	// No witness need have seen a rollback. But in a switchover, a restart alone makes a replica forget its complete epoch.
+	if !options.ConfirmDisksIntact && !mayFencedSiteBePromoted(view, survivors) {
+		missingNodes = append(missingNodes, report.RestartedNodes...)
+	}
 	if view.Settings.FeedRetention == 0 || len(missingNodes) == 0 || shardCount == 0 {
 		return nil
 	}
 	if isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss); err != nil || isConfirmed {
 		return err
 	}
-	return fmt.Errorf("%w: without %s, %d shards are behind the floor, so the feed's consumers would fail with changes_lost; nothing is promoted",
-		ErrFeedChangesMissing, strings.Join(missingNodes, ", "), shardCount)
+	return fmt.Errorf("%w: %d shards are behind the floor, so the feed's consumers would fail with changes_lost, "+
+		"and these nodes are missing or may run on an older disk: %s; nothing is promoted", ErrFeedChangesMissing, shardCount, strings.Join(missingNodes, ", "))
 }
 
 func checkReplicaCounts(coverage SiteCoverage) error {

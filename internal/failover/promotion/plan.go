@@ -60,7 +60,7 @@ func buildPlan(
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.ListMissing(site, survivors)
-	if report.Refusals, err = options.collectRefusals(checkFeedCoverage(view, assessment, report.MissingNodes, options)); err != nil {
+	if report.Refusals, err = options.collectRefusals(checkFeedCoverage(view, survivors, assessment, report, options)); err != nil {
 		return nil, err
 	}
 	planner := consistencyPlanner{coordinator: c, view: view, survivors: survivors, assessment: assessment, report: report, options: options}

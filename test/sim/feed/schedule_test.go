@@ -241,6 +241,31 @@ func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
 	})
 }
 
+func TestPromotionWithRolledBackNodeNeedsConfirmation(t *testing.T) {
+	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
+		consumer, layout := f.StartConsumer(expectError(feedreader.ErrLost)), f.GetLayout(0)
+		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		backup := voter.CopyDisk()
+		learner.HoldDown()
+		f.RunFor(5 * time.Second)
+		f.CommitTransaction(f.MakePut("delivered", 100))
+		consumer.CheckCompleteness()
+		fence := f.DestroySite(simtest.East)
+		voter.RestoreDisk(backup)
+		voter.Start()
+		simtest.Release(learner)
+		f.RunFor(3 * time.Second)
+		_, err := promotion.FencePrimary(f.NewCoordinator(nil), fence)
+		require.NoError(t, err)
+		_, err = promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrFeedChangesMissing)
+		require.ErrorContains(t, err, voter.Spec.Name)
+
+		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
+		f.waitForError(consumer)
+	})
+}
+
 func TestReappliedJobIsOneChange(t *testing.T) {
 	runSchedule(t, singleShard, func(f *fixture) {
 		consumer := f.StartConsumer(Options{IncludesSingleSite: true})
