@@ -12,3 +12,9 @@ The first report is still `no-data-loss`: a promotion that read every value woul
 **Test.** `TestUnreadDamageAmendsVerdict`.
 
 **Cost.** Damage that arises between the promotion and the rejoin amends the report too, because nothing dates it.
+
+## A lagging replica counted as intact
+
+A model-run independent test of that fix damaged the value only on the voter, while the learner had missed the write. The verdict stayed, although the learner could never finish its copy.
+A member that the leader has in catch-up no longer counts, as in the promotion's own survey. `TestDamageBesideLaggingReplicaAmendsVerdict` shows it.
+The report is also amended if that member later catches up from the log. A lagging member that is down counts until it answers.

@@ -14,14 +14,20 @@ import (
 // GetRepairManager returns the owner of the damaged replicas.
 func (p *Partition) GetRepairManager() *repair.Manager { return p.repair }
 
-// FindShardWithoutIntactReplica returns a shard that is damaged here and on every other member of this site with data.
+// FindShardWithoutIntactReplica returns a shard that is damaged here and on every other member of this site that has its committed entries.
 func (p *Partition) FindShardWithoutIntactReplica() (shard base.ShardID, isFound bool) {
 	for _, shard := range p.repair.GetDamagedShards() {
-		if r := p.findReplica(shard); r != nil && len(r.getMembers()) > 0 && !r.hasIntactMember(p.options.Self.Site, func(base.ReplicaID) bool { return true }) {
+		if r := p.findReplica(shard); r != nil && len(r.getMembers()) > 0 && !r.hasIntactMember(p.options.Self.Site, r.mayHaveCommittedEntries) {
 			return shard, true
 		}
 	}
 	return 0, false
+}
+
+// mayHaveCommittedEntries is false if r leads and id has yet to pull committed entries, or an image that a damaged r cannot supply.
+func (r *replica) mayHaveCommittedEntries(id base.ReplicaID) bool {
+	progress, _ := r.group.GetProgress(id)
+	return progress.State != raft.ProgressCatchUp
 }
 
 func (r *replica) markDamaged() *repair.Damage {

@@ -107,7 +107,7 @@ func AmendForFencedSite(
 
 // AmendForDamage returns the amendment for a shard without an intact replica, or nil if the amended report already names every state.
 func AmendForDamage(record *controlpb.PromotionRecord, shard base.ShardID, now time.Time) *twinkvv1.Amendment {
-	evidence := fmt.Sprintf("shard=%d has only damaged replicas, so keep the fenced site's disks; `twinkv salvage` lists the unreadable keys", shard)
+	evidence := fmt.Sprintf("shard=%d has its writes only on damaged replicas, so keep the fenced site's disks; `twinkv salvage` lists the unreadable keys", shard)
 	amendment, named := NewAmendment(record, base.InitialStateID, GetHighestAssumedStateID(record.Report), evidence, now), ListMissingStateIDs(record)
 	if len(UniteSets(named, amendment.GetStateIds())) == len(named) {
 		return nil

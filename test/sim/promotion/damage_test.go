@@ -6,10 +6,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
+
+// The learner lacks the damaged value, and can never finish its copy.
+func TestDamageBesideLaggingReplicaAmendsVerdict(t *testing.T) {
+	t.Parallel()
+	options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1, CheckpointSize: 8 << 10, MaxArchiveSize: 2 << 10}
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
+		learner.HoldDown()
+		c.RunFor(5 * time.Second)
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		simtest.WriteBulkKeys(c, 0, 200, 400)
+		c.RunFor(time.Second)
+		voter.DamageValue(0, 0)
+		fence := c.DestroySite(simtest.East)
+		simtest.Release(learner)
+		c.RunFor(3 * time.Second)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), fence)
+		require.NoError(t, err)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		simtest.RequireVerdict(t, report)
+		c.RunFor(5 * time.Second)
+		c.SubmitAttempt(voter, c.NewGet(0, 0))
+		c.RunFor(2 * sim.RecordDelay)
+		simtest.RequireVerdict(t, c.ReadPlan().Report, 1)
+	})
+}
 
 // Nothing reads the damaged value before the promotion.
 func TestUnreadDamageAmendsVerdict(t *testing.T) {
