@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
@@ -159,9 +160,16 @@ func (p *Process) holdsVersion(shard base.ShardID, version base.Version) bool {
 	return group != nil && base.ComputeVersion(group.GetLastID().Term, group.GetLastID().Index) >= version
 }
 
-func (p *Process) hasLogOnlyReplica() bool {
-	for shard := range base.ShardID(p.Cluster.Options.ShardCount) {
-		if group := p.GetGroup(shard); group != nil && group.IsLogOnly() {
+// hasLongerLogOnlyReplica reports whether a running log-only replica in site is ahead of all running replicas with data.
+func (c *Cluster) hasLongerLogOnlyReplica(site base.SiteID) bool {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		lastIDByLogOnly := map[bool]raft.EntryID{}
+		for _, p := range c.GetSiteNodes(site) {
+			if group := p.GetGroup(shard); group != nil && lastIDByLogOnly[group.IsLogOnly()].IsBehind(group.GetLastID()) {
+				lastIDByLogOnly[group.IsLogOnly()] = group.GetLastID()
+			}
+		}
+		if lastIDByLogOnly[false].IsBehind(lastIDByLogOnly[true]) {
 			return true
 		}
 	}
@@ -172,6 +180,7 @@ func (p *Process) hasLogOnlyReplica() bool {
 // lacks a shard.
 func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.FenceOptions) (report *twinkvv1.PromotionReport) {
 	runCommand := func(name string, run func(confirmation string) error) {
+		hadLongerLog := c.hasLongerLogOnlyReplica(site)
 		uncoveredCount, outdatedCount, err := c.CountUncoveredShards(site), c.CountOutdatedShards(site), run("")
 		c.countOutcome(name, err)
 		isRefused := errors.Is(err, promotion.ErrShardsUncovered)
@@ -185,8 +194,8 @@ func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.Fence
 			c.Failf("I11: %s returned error=%v, but no running node has had an earlier store", name, err)
 		}
 		dropsLog := errors.Is(err, promotion.ErrLongerLogsDropped)
-		if dropsLog && !slices.ContainsFunc(c.GetSiteNodes(site), (*Process).hasLogOnlyReplica) {
-			c.Failf("I11: %s returned error=%v, but no running node has a log-only replica", name, err)
+		if dropsLog && !hadLongerLog && !c.hasLongerLogOnlyReplica(site) {
+			c.Failf("I11: %s returned error=%v, but no running log-only replica is ahead of those with data", name, err)
 		}
 		if isRefused && !isOutdated && !needsEarlierDisk && !dropsLog && uncoveredCount == 0 || err == nil && c.CountUncoveredShards(site) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have no replica", name, err, uncoveredCount)
