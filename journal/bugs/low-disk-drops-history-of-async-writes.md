@@ -6,10 +6,13 @@
 
 **Cause.** At that level a primary node dropped both its archive and its history above the floor. An export needs one of them.
 
-**Fix.** Every node keeps the history above the floor for as long as it accepts puts. The archive still shrinks.
+**Fix.** A primary node keeps the history above the floor for as long as that costs no put. The archive still shrinks.
 
 **Test.** `TestLowDiskKeepsAsyncTransfersRecoverable` and `TestHistoryYieldsToDiskSpace`.
 
-**Cost.** In a long outage, a primary node can reach `disk-full` and refuse puts until it has reclaimed that history.
+**Regression of the fix.** The first fix kept that history until `disk-full`. A model-run independent test then had 1,294 of 12,800 puts refused in an outage of 200 s, in bursts, and the history was dropped all the same. The release before it refused none.
+Now a primary node at `disk-low` drops it below 2.5 reserves, or if the lowest loss of free space in three intervals of 10 s would reach `disk-full` within 30 s. A fixed threshold alone leaves a fast load too little time, and one interval would mistake a large file for a load. Once that history is incomplete, the node drops it from `disk-low` on, until the floor has passed the gap (`TestPrimaryHistoryYieldsOnlyToSustainedGrowth`).
 
-**Open.** At `disk-full` the node still drops it (`TestKnownIssueFullDiskMakesAsyncTransfersConflicts`). Otherwise no delete could free space outside sync, so a full disk would refuse puts until the other site returns or the disk grows. That alternative was not built.
+**Cost.** A load that starts less than 30 s before `disk-low` has only half a reserve of margin.
+
+**Open.** Near `disk-full` the node still drops it (`TestKnownIssueFullDiskMakesAsyncTransfersConflicts`). Otherwise no delete could free space outside sync, so a full disk would refuse puts until the other site returns or the disk grows. That alternative was not built.

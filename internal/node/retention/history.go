@@ -24,6 +24,9 @@ type History struct {
 	secondaryEpoch base.Epoch
 	oldestRetained base.Epoch
 	holds          historyHolds
+	// droppedEpoch is the highest bound that has given up history above the floor.
+	droppedEpoch base.Epoch
+	trend        spaceTrend
 	// mayHaveLostHolds is set from MarkHoldsLost until RestoreHolds.
 	mayHaveLostHolds bool
 }
@@ -51,7 +54,7 @@ func (h *History) GetOldestRetained() base.Epoch { return h.oldestRetained }
 func (h *History) SetSecondaryEpoch(epoch base.Epoch) { h.secondaryEpoch = epoch }
 
 // ResetBounds follows a change of the cluster's generation.
-func (h *History) ResetBounds() { h.secondaryEpoch, h.oldestRetained = 0, 0 }
+func (h *History) ResetBounds() { h.secondaryEpoch, h.oldestRetained, h.droppedEpoch = 0, 0, 0 }
 
 // AddHold keeps the snapshots from oldest on readable for duration, unless disk space is low.
 // It replaces the earlier hold with holdID.
@@ -74,22 +77,28 @@ func (h *History) RestoreHolds(now env.Instant) {
 }
 
 // UpdateBound returns the epoch of the oldest snapshot whose history must stay. Short of disk space, it gives up the
-// holds first. It keeps the history above the floor for as long as the node accepts puts: a consistent promotion needs that in
-// the secondary site, and an export needs it in the primary site, whose archive shrinks meanwhile.
+// holds first. A consistent promotion needs the history above the floor, so the secondary site keeps that until space.LevelFull.
+// An export needs it in the primary site, whose archive shrinks meanwhile. There it stays until it would cost a put, or is incomplete.
 func (h *History) UpdateBound(c Conditions) base.Epoch {
 	required := h.secondaryEpoch
 	if c.IsInSecondarySite && c.SiteEpoch != 0 {
 		required = min(required, c.SiteEpoch)
 	}
 	h.oldestRetained = min(c.FindEpoch(c.Retention), required, h.holds.findOldestEpoch(c.Now))
-	switch shortRetention := min(c.Retention, computeLowSpaceRetention(c.Disk)); {
-	case c.Disk.Level >= space.LevelFull:
-		return c.CurrentEpoch + 1
-	case c.Disk.Level >= space.LevelLow:
-		return min(c.FindEpoch(shortRetention), required)
-	default:
+	h.trend.addSample(c.Now, c.Disk.FreeSize)
+	if c.Disk.Level < space.LevelLow {
 		return h.oldestRetained
 	}
+	bound := c.FindEpoch(min(c.Retention, computeLowSpaceRetention(c.Disk)))
+	if c.Disk.Level >= space.LevelFull {
+		bound = c.CurrentEpoch + 1
+	} else if c.IsInSecondarySite || required >= h.droppedEpoch && !h.trend.isNearlyFull(c.Disk) {
+		return min(bound, required)
+	}
+	if bound > required {
+		h.droppedEpoch = max(h.droppedEpoch, bound)
+	}
+	return bound
 }
 
 // computeLowSpaceRetention reaches zero halfway to space.LevelFull, so that the history below the floor is gone before a put is refused.
