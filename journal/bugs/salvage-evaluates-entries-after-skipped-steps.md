@@ -21,3 +21,8 @@ A model-run independent test found each of these.
 **A completed `apply` of unrelated keys was undone.** The salvage removed 30 of 30 deposits, and a second `apply` listed them as conflicts. Every reapplication counted as dependent, although a client's transfer changes no progress of an export. Now it is skipped only for an overlap, or if a skipped entry may have changed that progress (`TestSalvageKeepsUnrelatedReapplications`).
 
 **The retry of a skipped transfer of `apply` was `request_id_reused`,** and so `not-applied`, although the other shard had its part. Its record had the fingerprint of the attempt, and now has the client's, from the exported header (`TestSalvageFailsRetryOfSkippedReappliedPart`).
+
+## Open
+
+A model-run independent test acknowledged a transfer just before the crash. The salvage skipped its prepare, so the protocol aborted the intact shard's part, which no listing has (`TestKnownIssueSalvageDropsUnlistedPartInIntactShard`). Version 5 does the same.
+The damaged shard does not know the other shards' keys. A fix needs the skipped attempts in the plan, which is a new format, and a listing that reads their intents from those shards. That was not built.

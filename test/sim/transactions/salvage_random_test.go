@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/test/sim"
@@ -41,7 +43,29 @@ func TestRandomSalvagesAfterCrash(t *testing.T) {
 	}
 }
 
-func (d *disaster) runSalvageAfterCrash() {
+// The salvage skips the home's prepare, so the protocol aborts the intent of the intact shard.
+func TestKnownIssueSalvageDropsUnlistedPartInIntactShard(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+		d := newDisaster(t, c)
+		fee, note := d.flushFeeCounter(), d.makeNote(1, "note", "paid")
+		transfer := d.startWrite(fee, note)
+		for range 10_000 {
+			if transfer.response == nil {
+				d.RunFor(10 * time.Microsecond)
+			}
+		}
+		require.NotNil(t, transfer.response)
+		require.Equal(t, command.CodeOK, transfer.response.Code)
+		require.Equal(t, command.StatusApplied, transfer.response.Result.Status)
+		loss := d.crashAndSalvage(fee.Key)
+		isPresent, isListed := d.readNote(1, "note") == "paid", loss.ContainsRecord(recordloss.MakeKey(recordloss.KindUnwritten, note.Key))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isPresent || isListed, "acknowledged key=%q", note.Key) })
+	})
+}
+
+// flushFeeCounter returns an addition to a flushed counter of salvagedShard. No later write is flushed.
+func (d *disaster) flushFeeCounter() command.Write {
 	fee := command.Write{Key: d.makeKey(salvagedShard, "fee"), Add: &command.Addition{Amount: 1, Max: math.MaxInt64}}
 	d.commitWrites(fee)
 	for _, p := range d.GetNodes() {
@@ -54,6 +78,11 @@ func (d *disaster) runSalvageAfterCrash() {
 	for _, p := range d.GetNodes() {
 		require.NoError(d.t, p.Storage.State.GetEngine().Flush()) // A restart replays only the later entries.
 	}
+	return fee
+}
+
+func (d *disaster) runSalvageAfterCrash() {
+	fee := d.flushFeeCounter()
 	var requests []countedRequest
 	feeIndex := 5 + d.Random.IntN(countedRequestCount/2)
 	for index := range countedRequestCount {
