@@ -31,7 +31,8 @@ const (
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
 	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
-	// It also stands for a restore or a revert of which some shard has neither the writes nor an open conflict.
+	// It also stands for a restore or a revert of which some shard has neither the writes nor an open conflict, and for a conflict
+	// that has lost its writes.
 	OutcomePartsMissing Outcome = "parts_missing"
 	// OutcomeRestored means that the transaction has an addition, which a restored backup from before a promotion may include.
 	OutcomeRestored Outcome = "restored"
@@ -104,6 +105,11 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 	}
 	r.previous = item
 	unresolved := &r.unresolved
+	hadContents := slices.Contains(statusesWithKey, item.Status) || item.Status == command.StatusRequestIDReused
+	if r.action == command.ReapplyForce && hadContents && t.isEmpty() { // A run of version.V5 has erased them, and any later run stores them again.
+		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), OutcomePartsMissing})
+		return nil
+	}
 	if isDependent, err := r.dependsOnOpenItem(t); err != nil {
 		return err
 	} else if isDependent {
