@@ -65,7 +65,7 @@ func ApplyTransactions(
 	}
 	promoted.isSettled = options.IsLastPromotionSettled
 	prepareTransactions := func(source TransactionSequence) TransactionSequence {
-		return setPartSize(omitRepeatedEnds(mergeEqualVersions(promoted.classifyTransactions(source))), options.PartSize)
+		return setPartSize(mergeEqualVersions(omitRepeatedEnds(promoted.classifyTransactions(source))), options.PartSize)
 	}
 	if options.Outlines == nil {
 		options.Outlines = transactions

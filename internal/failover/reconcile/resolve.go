@@ -31,8 +31,7 @@ const (
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"
 	// OutcomePartsMissing means that the conflict has ReasonPartsMissing, so that only a part of the transaction could be executed.
-	// It also stands for a restore or a revert of which some shard has neither the writes nor an open conflict, and for a conflict
-	// that has lost its writes.
+	// It also stands for a restore or a revert of which some shard has neither the writes nor an open conflict.
 	OutcomePartsMissing Outcome = "parts_missing"
 	// OutcomeRestored means that the transaction has an addition, which a restored backup from before a promotion may include.
 	OutcomeRestored Outcome = "restored"
@@ -57,6 +56,9 @@ func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resol
 	r.outlines = map[base.ShardID]*exportOutline{}
 	var err error
 	if action == command.ReapplyForce {
+		if err := l.checkEmptyItems(items); err != nil {
+			return nil, err
+		}
 		err = r.applyItems(l, items)
 	}
 	for index := 0; action == command.ReapplyDiscard && index < len(items) && err == nil; index++ {
@@ -105,11 +107,6 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 	}
 	r.previous = item
 	unresolved := &r.unresolved
-	hadContents := slices.Contains(statusesWithKey, item.Status) || item.Status == command.StatusRequestIDReused
-	if r.action == command.ReapplyForce && hadContents && t.isEmpty() { // A run of version.V5 has erased them, and any later run stores them again.
-		r.resolved = append(r.resolved, ResolvedItem{item.GetID(), OutcomePartsMissing})
-		return nil
-	}
 	if isDependent, err := r.dependsOnOpenItem(t); err != nil {
 		return err
 	} else if isDependent {

@@ -215,25 +215,6 @@ func mergeEqualVersions(transactions TransactionSequence) TransactionSequence {
 	}
 }
 
-// omitRepeatedEnds omits the empty transaction that ends a removal, if one of its shard has had that version. Undone parts can
-// separate the two, and the shard would take the second for the contents of the first.
-func omitRepeatedEnds(transactions TransactionSequence) TransactionSequence {
-	return func(yield func(*Transaction, error) bool) {
-		lastRemovedVersions := map[base.ShardID]base.Version{}
-		transactions(func(t *Transaction, err error) bool {
-			if err == nil && t.IsRemoved && !t.Part.IsSet() {
-				if t.isEmpty() && t.Version == lastRemovedVersions[t.Shard] {
-					return true
-				}
-				lastRemovedVersions[t.Shard] = t.Version
-			}
-			return yield(t, err)
-		})
-	}
-}
-
-func (t *Transaction) isEmpty() bool { return t.Pieces == nil && len(t.Writes)+len(t.Requests) == 0 }
-
 func mergeTransactions(first, second Transaction) *Transaction {
 	if first.withheldReason != "" {
 		return &second

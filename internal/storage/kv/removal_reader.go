@@ -48,6 +48,8 @@ type RemovalReader struct {
 	followingItems []removalItem
 	// undoneItems follow the last epoch.
 	undoneItems []removalItem
+	// hasLastUnit is set once a piece without Part has lastVersion. That version identifies it, so no other unit may have it.
+	hasLastUnit bool
 }
 
 // RemovalPage is a consecutive part of a removal.
@@ -150,7 +152,7 @@ func (r *RemovalReader) ReadPage(maxSize int) (page RemovalPage, err error) {
 			r.items = r.items[1:]
 		}
 	}
-	if last := len(page.Pieces) - 1; err == nil && (last < 0 || page.Pieces[last].Version != r.lastVersion || page.Pieces[last].Part.IsSet()) {
+	if err == nil && !r.hasLastUnit {
 		page.Pieces = append(page.Pieces, command.Reapplication{Version: r.lastVersion})
 	}
 	return page, err
@@ -166,6 +168,7 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		page.Pieces, last = append(page.Pieces, piece), last+1
 	}
 	piece := &page.Pieces[last]
+	r.hasLastUnit = r.hasLastUnit || piece.Version == r.lastVersion && !piece.Part.IsSet()
 	if item.request != nil {
 		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+removalItemSize+item.request.GetSize()
 		return nil

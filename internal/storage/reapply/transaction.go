@@ -252,15 +252,23 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 // conflict of one part to the work list, which lacks it after a salvage or an upgrade.
 func (t *Transaction) repeatDecision(part *command.Reapplication, isLast bool) (command.Result, error) {
 	decided, err := t.findDecidedConflict(part)
-	switch {
-	case err != nil || !decided.isSet() || t.item.State == ItemApplied:
+	if err != nil || !decided.isSet() {
 		return t.makeResult(conflict{}, true), err
-	case t.item.State == ItemDiscarded:
+	}
+	// A part without contents says nothing about the transaction that the shard has decided at its version.
+	canStore := isLast && t.PartIndex == 0 && !t.header.IsDryRun && !t.header.IsTentative && len(part.Writes)+len(part.Requests) > 0
+	if t.item.wasResolvedWithoutWrites() && part.CountWrites() > 0 {
+		t.correctEmptyResolution(part, canStore)
+	}
+	switch t.item.State {
+	case ItemApplied:
+		return t.makeResult(conflict{}, true), nil
+	case ItemDiscarded:
 		return t.makeResult(conflict{status: command.StatusDiscarded}, true), nil
 	}
 	// The keys may have such a transaction, or the work list may have it within a merged one.
 	isKnownAbsent := decided.status != command.StatusProgressLost && decided.status != command.StatusMergedConflict
-	if isKnownAbsent && isLast && t.PartIndex == 0 && !t.header.IsDryRun && !t.header.IsTentative {
+	if isKnownAbsent && canStore {
 		t.Verdict = Verdict{conflict: decided}
 		t.Verdict.contents.AddPart(part)
 		t.storeWorkPart(part, true)

@@ -192,6 +192,23 @@ func (t *Transaction) closeWorkItem(state ItemState) {
 	t.shard.StoreWorkRecord(MakeItemKey(closed.ID), closed.EncodeValue())
 }
 
+// wasResolvedWithoutWrites reports whether an operator has closed w while it had no key. An apply of version.V5 could erase them.
+func (w *WorkItem) wasResolvedWithoutWrites() bool {
+	return w.Resolution != command.Resolution{} && w.PartCount == 1 && w.Size == 0
+}
+
+// correctEmptyResolution takes a part with the writes that the item lacked at its resolution. An execution has then written none
+// of them, so the item counts as absent. A discard stands, and gets their count if canStore is set.
+func (t *Transaction) correctEmptyResolution(part *command.Reapplication, canStore bool) {
+	if t.item.State == ItemApplied {
+		t.item.State = 0
+	} else if canStore {
+		t.item.Contents = Contents{}
+		t.item.AddPart(part)
+		t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
+	}
+}
+
 // repeatDiscard takes a transaction with IsDroppedDiscard. If the promotion has dropped the item too, that lacks its Status.
 func (t *Transaction) repeatDiscard() {
 	if id := t.header.GetID(); t.item.State == 0 {

@@ -1,6 +1,7 @@
 package runbook
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
@@ -70,11 +72,27 @@ type clearingService struct {
 	tags     tagScheme
 	mutex    sync.Mutex
 	payments map[string]*payment
+	// attemptMutex is held for reading by each attempt, which uses attemptContext.
+	attemptMutex   sync.RWMutex
+	attemptContext context.Context
+	cancelAttempts context.CancelFunc
+}
+
+// pauseAttempts cancels the running attempts, whose senders repeat them after resume.
+func (s *clearingService) pauseAttempts() (resume func()) {
+	s.cancelAttempts()
+	s.attemptMutex.Lock()
+	s.attemptContext, s.cancelAttempts = context.WithCancel(s.Context)
+	resume = sync.OnceFunc(s.attemptMutex.Unlock)
+	s.T.Cleanup(resume)
+	return resume
 }
 
 func (s *clearingService) submitPayment(p *payment) {
 	for s.Context.Err() == nil {
-		result, err := s.store.Commit(s.Context, p.makeTransaction())
+		s.attemptMutex.RLock()
+		result, err := s.store.Commit(s.attemptContext, p.makeTransaction())
+		s.attemptMutex.RUnlock()
 		if isRejected := client.GetCode(err) == client.CodeOutOfBounds; err == nil || isRejected {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -157,6 +175,44 @@ func (s *clearingService) auditBooks(fundedCents int64) (missingIDs []string) {
 	return missingIDs
 }
 
+// readKeys returns the keys that the store has.
+func (s *clearingService) readKeys() map[string]bool {
+	keys := map[string]bool{}
+	for item, err := range s.store.ScanAll(s.Context, nil) {
+		require.NoError(s.T, err)
+		keys[string(item.Key)] = true
+	}
+	return keys
+}
+
+// countDroppedPayments counts the payments that the old site has booked and whose receipt retainedKeys lacks. answered are those
+// that it has acknowledged. Only the exports at paths show which of the unanswered ones it has booked.
+func (s *clearingService) countDroppedPayments(answered []*payment, retainedKeys map[string]bool, paths []string) int {
+	receipts := map[string]bool{}
+	for _, p := range answered {
+		receipts[p.makeReceiptKey()] = true
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(s.T, err)
+		for text := range bytes.Lines(data) {
+			var line struct {
+				Key  string
+				Part struct {
+					WriteStep int `json:"write_step"`
+				}
+			}
+			require.NoError(s.T, json.Unmarshal(text, &line))
+			if strings.Contains(line.Key, "/receipt/") && line.Part.WriteStep != command.UndoneStep {
+				receipts[line.Key] = true
+			}
+		}
+	}
+	require.LessOrEqual(s.T, len(receipts), len(answered)+senderCount)
+	maps.DeleteFunc(receipts, func(key string, _ bool) bool { return retainedKeys[key] })
+	return len(receipts)
+}
+
 type listedConflict struct {
 	ID, Kind, State string
 	RequestID       string `json:"request_id"`
@@ -182,6 +238,7 @@ func TestDroppedTransfersReturnBesideLiveTraffic(t *testing.T) {
 func runPaymentDrill(t *testing.T, tags tagScheme) {
 	f := e2e.Start(t, devcluster.Options{NodeCount: 4, ShardCount: 32, ControllersPerSite: 1, Settings: topology.Settings{RecoverAfter: time.Second}})
 	s := &clearingService{Fixture: f, store: f.ConnectClient(), tags: tags, payments: map[string]*payment{}}
+	s.attemptContext, s.cancelAttempts = context.WithCancel(s.Context)
 	s.fundBanks(openingCents)
 	stopTraffic := s.startTraffic()
 	s.waitForPayments(500)
@@ -189,10 +246,13 @@ func runPaymentDrill(t *testing.T, tags tagScheme) {
 	f.WaitForMode("async")
 	s.waitForPayments(5000)
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, east))
+	resumeAttempts := s.pauseAttempts()
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
 	report := &twinkvv1.PromotionReport{}
 	require.NoError(t, protojson.Unmarshal([]byte(f.RunCommand("dr", "promote", "-o", "json",
 		"--export-directory", t.TempDir())), report))
+	answered, retainedKeys := s.listPayments(func(p *payment) bool { return p.isAcknowledged }), s.readKeys()
+	resumeAttempts()
 	dropped := s.listPayments(func(p *payment) bool { return p.isAsync })
 	for _, p := range dropped[:100] { // As if their responses had been lost.
 		s.submitPayment(p)
@@ -225,12 +285,13 @@ func runPaymentDrill(t *testing.T, tags tagScheme) {
 	require.NoError(t, json.Unmarshal([]byte(applied.Stdout), &summary))
 	require.Len(t, summary.Conflicts, len(conflicts))
 	require.EqualValues(t, len(conflicts), f.WaitForMissingWrites("in-conflict").OpenConflictCount)
-	s.resolveConflicts(idsByKind["out_of_bounds"][1:], append(idsByKind["retried"], idsByKind["out_of_bounds"][0]))
+	droppedCount := s.countDroppedPayments(answered, retainedKeys, apply[3:])
+	s.resolveConflicts(idsByKind["out_of_bounds"][1:], append(idsByKind["retried"], idsByKind["out_of_bounds"][0]), droppedCount)
 	require.Regexp(t, `Conflicts: +0`, f.RunCommand(apply...))
 }
 
 // resolveConflicts funds the banks, and verifies the books, the status and the report after the resolution.
-func (s *clearingService) resolveConflicts(appliedIDs, discardedIDs []string) {
+func (s *clearingService) resolveConflicts(appliedIDs, discardedIDs []string, droppedPaymentCount int) {
 	const fundingCents = 1_000_000
 	resolve := []string{"dr", "conflicts", "resolve", "--reason", "agreed with the bank"}
 	s.RequireRefusal(2, "no such conflict", append(resolve, "--apply", appliedIDs[0], "1-0-1")...)
@@ -252,12 +313,11 @@ func (s *clearingService) resolveConflicts(appliedIDs, discardedIDs []string) {
 	missing := report.MissingWrites[0]
 	require.Equal(s.T, []uint64{3 * uint64(len(discardedIDs)), 0}, []uint64{missing.Writes.Discarded, missing.Writes.Open})
 	droppedCount := missing.Writes.Restored + missing.Writes.Discarded
+	require.EqualValues(s.T, 3*droppedPaymentCount, droppedCount)
 	if s.tags(0, 0) == s.tags(0, 1) {
 		require.Equal(s.T, missing.GetExportedWriteCount(), droppedCount)
 	}
-	// The promoted site finishes some exported transfers by itself. Of those that async has acknowledged, each sender has at most one.
-	require.LessOrEqual(s.T, droppedCount, missing.GetExportedWriteCount())
-	require.GreaterOrEqual(s.T, int(droppedCount), 3*(len(s.listPayments(func(p *payment) bool { return p.isAsync }))-senderCount))
+	require.LessOrEqual(s.T, droppedCount, missing.GetExportedWriteCount()) // The promoted site finishes some exported transfers by itself.
 	require.IsNonDecreasing(s.T, []int64{
 		missing.FirstDroppedAt.Seconds, missing.LastDroppedAt.Seconds, report.Fence.ConfirmedAt.Seconds, report.PlannedAt.Seconds, report.FirstWriteAt.Seconds,
 	})

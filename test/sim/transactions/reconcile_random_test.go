@@ -68,8 +68,8 @@ func (r *paymentRun) checkBooks() (missingCount int) {
 		balances[string(r.getAccount(shard))] = initialBalance
 	}
 	for index, p := range r.payments {
-		isPresent := values[string(p.writes[1].Key)] != ""
-		require.True(r.t, len(p.writes) < 4 || isPresent == (values[string(p.writes[3].Key)] != ""), "payment index=%d is partial", index)
+		isPresent := values[string(p.writes[1].Key)] == "1"
+		require.True(r.t, len(p.writes) < 4 || isPresent == (values[string(p.writes[3].Key)] == "1"), "payment index=%d is partial", index)
 		if !isPresent && p.hasStatus(func(status command.Status) bool { return status == command.StatusApplied }) {
 			missingCount++
 		}
@@ -154,7 +154,7 @@ func (r *paymentRun) hasRevivedAttempt() (isRevived bool) {
 func (r *paymentRun) countPresentWrites() (writeCount uint64) {
 	values := r.readAllValues()
 	for _, p := range r.payments {
-		if values[string(p.writes[1].Key)] != "" {
+		if values[string(p.writes[1].Key)] == "1" {
 			writeCount += uint64(len(p.writes))
 		}
 	}
@@ -194,8 +194,33 @@ func (r *paymentRun) checkSurvivalRule() {
 			continue
 		}
 		if hasSurvived, isDecided := decideSurvival(report, p); isDecided {
-			require.Equal(r.t, hasSurvived, values[string(p.writes[1].Key)] != "", "payment index=%d", index)
+			require.Equal(r.t, hasSurvived, values[string(p.writes[1].Key)] == "1", "payment index=%d", index)
 		}
+	}
+}
+
+// overwriteLastRemovedReceipts makes a conflict of the last removed single-tag payment of each shard.
+func (r *paymentRun) overwriteLastRemovedReceipts() {
+	values, isOverwritten := r.readAllValues(), map[base.ShardID]bool{}
+	for _, p := range slices.Backward(r.payments) {
+		key := p.writes[1].Key
+		if !p.request.IsMultiTag && !isOverwritten[p.request.Shard] && values[string(key)] == "" && bytes.Contains(r.removed, fmt.Appendf(nil, "%q", key)) {
+			isOverwritten[p.request.Shard] = true
+			r.commitWrites(command.Write{Key: key, Value: []byte("queried")})
+		}
+	}
+}
+
+// checkListedWrites requires that the work list has each of conflicts once, with all its writes.
+func (r *paymentRun) checkListedWrites(conflicts []reconcile.Conflict) {
+	writeCounts := map[reconcile.ConflictID]int{}
+	for _, item := range r.listOpenItems() {
+		writeCounts[item.GetID()] = item.WriteCount
+	}
+	for _, conflict := range conflicts {
+		require.Contains(r.t, writeCounts, conflict.ID)
+		require.Equal(r.t, conflict.WriteCount, writeCounts[conflict.ID], "ID=%s", conflict.ID)
+		delete(writeCounts, conflict.ID)
 	}
 }
 
@@ -211,6 +236,9 @@ func (r *paymentRun) runDrill() {
 			p.response = r.retryRequest(p.request)
 		}
 	}
+	if !areWritesHeld {
+		r.overwriteLastRemovedReceipts()
+	}
 	summary := r.applyWithFaults(areWritesHeld)
 	conflicts := summary.Conflicts
 	r.RunFor(time.Second)
@@ -224,6 +252,7 @@ func (r *paymentRun) runDrill() {
 	require.LessOrEqual(r.t, r.checkBooks(), len(conflicts))
 	require.False(r.t, slices.ContainsFunc(conflicts, func(conflict reconcile.Conflict) bool { return conflict.Reason == reconcile.ReasonPartsMissing }))
 	require.True(r.t, mayConflict || len(conflicts) == 0, "conflicts with held writes: %+v", conflicts)
+	r.checkListedWrites(conflicts)
 
 	items := slices.DeleteFunc(r.listOpenItems(), func(item reconcile.WorkItem) bool { return item.GetReason() == reconcile.ReasonRequestRepeated })
 	r.resolveItems(command.ReapplyForce, items...)
