@@ -41,7 +41,11 @@ func (r *paymentRun) startPayments(count int) {
 }
 
 func (r *paymentRun) startPayment() {
-	source, target, amount := base.ShardID(r.Random.IntN(r.Options.ShardCount)), base.ShardID(r.Random.IntN(r.Options.ShardCount)), r.Random.Int64N(60)
+	r.startPaymentBetween(base.ShardID(r.Random.IntN(r.Options.ShardCount)), base.ShardID(r.Random.IntN(r.Options.ShardCount)))
+}
+
+func (r *paymentRun) startPaymentBetween(source, target base.ShardID) {
+	amount := r.Random.Int64N(60)
 	name, credit := fmt.Sprint("receipt", len(r.payments)), r.makeAddition(target, amount)
 	credit.Add.Min = math.MinInt64
 	writes := []command.Write{r.makeAddition(source, amount-30), r.makeNote(source, name, "1")}
@@ -51,6 +55,10 @@ func (r *paymentRun) startPayment() {
 	if r.DrawChance(0.1) {
 		writes = append(writes, r.makeNote(target, "latest", name))
 	}
+	r.submitPayment(writes)
+}
+
+func (r *paymentRun) submitPayment(writes []command.Write) {
 	if request := r.makeRequest(command.Command{Writes: writes}); r.FindLeader(request.Shard) != nil {
 		r.payments = append(r.payments, &payment{r.startCall(request), writes})
 	}
@@ -105,6 +113,27 @@ func (r *paymentRun) loseSite(options promotion.PromoteOptions) {
 		r.RunFor(time.Duration(r.Random.Int64N(int64(time.Second))))
 	}
 	r.startPayments(r.Random.IntN(100))
+	r.promoteAndExport(options)
+}
+
+// loseSiteWithOpenIntents destroys the primary site in async, after single-tag payments have followed undecided intents.
+func (r *paymentRun) loseSiteWithOpenIntents(options promotion.PromoteOptions) {
+	r.enterAsync()
+	r.startPayments(r.Random.IntN(20))
+	r.RunFor(30 * time.Millisecond)
+	for home := range base.ShardID(r.Options.ShardCount) {
+		other, name := (home+1)%base.ShardID(r.Options.ShardCount), fmt.Sprint("receipt", len(r.payments))
+		debit, credit := r.makeAddition(home, 1), r.makeAddition(other, 1)
+		debit.Key, credit.Key = r.makeKey(home, "debits"), r.makeKey(other, "credits") // An intent on the account would delay the next payment.
+		r.submitPayment([]command.Write{debit, r.makeNote(home, name, "1"), credit, r.makeNote(other, name, "1")})
+		r.dropVotes(home)
+	}
+	r.RunFor(10 * time.Millisecond)
+	for shard := range base.ShardID(r.Options.ShardCount) {
+		r.startPaymentBetween(shard, shard)
+	}
+	r.RunFor(time.Duration(r.Random.Int64N(int64(50 * time.Millisecond))))
+	r.Network.Filter = nil
 	r.promoteAndExport(options)
 }
 
@@ -224,10 +253,10 @@ func (r *paymentRun) checkListedWrites(conflicts []reconcile.Conflict) {
 	}
 }
 
-func (r *paymentRun) runDrill() {
+func (r *paymentRun) runDrill(loseSite func(*paymentRun, promotion.PromoteOptions)) {
 	areWritesHeld := r.DrawChance(0.5)
 	r.exports.EpochBatchSize = int64(r.Options.Seed % 2)
-	r.loseSite(promotion.PromoteOptions{HoldWrites: areWritesHeld})
+	loseSite(r, promotion.PromoteOptions{HoldWrites: areWritesHeld})
 	missingCount, retainedWriteCount := r.checkBooks(), r.countPresentWrites()
 	r.checkSurvivalRule()
 	mayConflict := !areWritesHeld || r.hasRevivedAttempt()
@@ -261,11 +290,17 @@ func (r *paymentRun) runDrill() {
 	r.t.Logf("missing payments: %d, conflicts: %d, open after their resolution: %d", missingCount, len(conflicts), openCount)
 }
 
-func TestRandomPaymentsReturnOnce(t *testing.T) {
+func TestRandomPaymentsReturnOnce(t *testing.T) { runRandomDrills(t, (*paymentRun).loseSite) }
+
+func TestRandomPaymentsBesideOpenIntentsReturnOnce(t *testing.T) {
+	runRandomDrills(t, (*paymentRun).loseSiteWithOpenIntents)
+}
+
+func runRandomDrills(t *testing.T, loseSite func(*paymentRun, promotion.PromoteOptions)) {
 	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 3 + int(seed%4)}, func(c *sim.Cluster) { (&paymentRun{disaster: newDisaster(t, c)}).runDrill() })
+			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 3 + int(seed%4)}, func(c *sim.Cluster) { (&paymentRun{disaster: newDisaster(t, c)}).runDrill(loseSite) })
 		})
 	}
 }
