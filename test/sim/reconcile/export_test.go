@@ -24,6 +24,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/offline"
+	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -183,6 +184,8 @@ func TestRandomExports(t *testing.T) {
 		s, isDamaged := simtest.NewReconciledShard(t, c), c.DrawChance(0.4)
 		if injectOutageFaults(s); c.DrawChance(0.5) {
 			simtest.ExpireHistory(c)
+		} else if c.DrawChance(0.5) { // The archive shrinks, and the history above the floor stays.
+			simtest.SetTemporaryDiskLevel(c, space.LevelLow)
 		}
 		s.PromoteAfterLoss(simtest.East, simtest.HeldPromotion)
 		if isDamaged {
