@@ -54,7 +54,7 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 	if shards := record.SkippedRemovalShards; len(shards) > 0 {
 		withdrawConsistency(report, fmt.Sprintf("A salvage has skipped the removal in shards %v, so a retained write may depend on a missing one.", shards))
 	}
-	if len(record.Amendments) == 0 {
+	if len(record.Amendments)+len(record.DamagedShards) == 0 {
 		return nil
 	}
 	choices, err := failoverpb.DecodeChoices(plan.Choices, plan.GetShardCount())
@@ -66,16 +66,27 @@ func amendPlan(plan *failoverpb.Plan, record *controlpb.PromotionRecord) error {
 		shards[affected.Shard] = affected
 	}
 	for shard, choice := range choices {
+		ids, isDamaged := amendedIDs, slices.Contains(record.DamagedShards, uint32(shard))
+		if isDamaged {
+			ids = verdict.ListMissingStateIDs(record)
+		} else if len(ids) == 0 {
+			continue
+		}
 		if shards[shard] == nil { // The report lists every shard that has no choice.
 			shards[shard] = lineage.DescribeShard(shard, []lineage.ReplicaLog{choice.Log})
 		}
-		shards[shard].PossiblyMissingStateIds = verdict.UniteSets(shards[shard].PossiblyMissingStateIds, amendedIDs)
+		shards[shard].PossiblyMissingStateIds = verdict.UniteSets(shards[shard].PossiblyMissingStateIds, ids)
+		shards[shard].Damaged = shards[shard].Damaged || isDamaged
+	}
+	report.Shards = slices.DeleteFunc(shards, func(affected *twinkvv1.AffectedShard) bool { return affected == nil })
+	if len(record.Amendments) == 0 {
+		return nil
 	}
 	status := verdict.DescribePromotion(record)
 	report.Summary = fmt.Sprintf("%s Later evidence has amended this report, whose verdict was %s.", status.Summary, report.Verdict)
 	report.Verdict, report.PossiblyMissingStateIds = status.Verdict, status.PossiblyMissingStateIds
 	report.HighestAckedStateId = max(report.HighestAckedStateId, slices.Max(amendedIDs))
-	report.Shards, report.Amendments = shards, record.Amendments
+	report.Amendments = record.Amendments
 	if report.Consistent && report.Snapshot == "" && report.ConsistentBeforeStateId == 0 {
 		report.Consistent, report.Consistency = false, "It followed from the verdict, which later evidence has disproved."
 		if report.HighestFencedSiteStateId != 0 { // Only then can entries from outside sync be retained.

@@ -211,8 +211,10 @@ func (n *Node) runTick() {
 	n.advanceStop()
 	n.maintainLog()
 	n.recovery.SaveLayouts(n.now)
-	if shard, isFound := n.partition.FindShardWithoutIntactReplica(); isFound && n.agent.GetLeaderSummary().GetAwaitingRejoin() {
-		n.recovery.AmendForDamage(n.identity.Generation, shard, n.environment.GetWallTime())
+	for _, shard := range n.partition.ListShardsWithoutIntactReplica() {
+		if n.agent.GetLeaderSummary().GetAwaitingRejoin() {
+			n.recovery.AmendForDamage(n.identity.Generation, shard, n.environment.GetWallTime())
+		}
 	}
 	n.recovery.ExchangeRecord(n.now, n.identity.Generation, n.agent)
 }

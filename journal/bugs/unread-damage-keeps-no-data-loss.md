@@ -18,3 +18,9 @@ The first report is still `no-data-loss`: a promotion that read every value woul
 A model-run independent test of that fix damaged the value only on the voter, while the learner had missed the write. The verdict stayed, although the learner could never finish its copy.
 A member that the leader has in catch-up no longer counts, as in the promotion's own survey. `TestDamageBesideLaggingReplicaAmendsVerdict` shows it.
 The report is also amended if that member later catches up from the log. A lagging member that is down counts until it answers.
+
+## An empty export closed the record
+
+The same test followed the advice after the amendment. The export compares logs, so it was empty and complete. The record became `none`, and the rejoin quarantined the only intact copies. Damage that the promotion knew had the same result.
+The promotion's record now has `damaged_shards`, which the report shows. An export names each damaged shard and stays incomplete, and the disks rejoin only with `--confirm-data-loss`.
+`TestExportOfDamagedShardKeepsRecordOpen` shows it. The cost is one field, and that only `dr accept-loss` closes such a record, also after a repair without a loss, or after read errors on all replicas that have passed.

@@ -70,7 +70,7 @@ func (c *Cluster) exportDroppedWrites() (isIncomplete bool) {
 		}
 		isIncomplete = isIncomplete || isPartial || errors.Is(failure, engine.ErrCorrupt)
 	}
-	return isIncomplete
+	return isIncomplete || len(summary.DamagedShards) > 0
 }
 
 // WaitForLeaders is the waitForRetry of failover.Coordinator.NewReapplier.

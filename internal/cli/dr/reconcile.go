@@ -139,6 +139,10 @@ func reportExport(writer io.Writer, summary *reconcile.Summary, generation uint3
 		fmt.Fprintf(writer, "Warning: the export omits the writes that an earlier 'dr recover' or 'dr import' dropped, "+
 			"and their stores do not count as exported. That concerns these shards: %s.\n", cmdutil.FormatList(summary.SupersededShards))
 	}
+	if len(summary.DamagedShards) > 0 {
+		fmt.Fprintf(writer, "Warning: the export omits the writes that are unreadable in these damaged shards, and their stores do not count as exported: %s. "+
+			"'twinkv salvage' lists the keys, and 'twinkv inspect' reads them from these disks.\n", cmdutil.FormatList(summary.DamagedShards))
+	}
 	if len(summary.MergedShards) > 0 {
 		fmt.Fprintf(writer, "Warning: part of the log is gone for these shards, so each has one transaction with the last write of each key: %s.\n",
 			cmdutil.FormatList(summary.MergedShards))

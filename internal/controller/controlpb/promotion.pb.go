@@ -37,6 +37,8 @@ type PromotionRecord struct {
 	ResumedShardCount uint32 `protobuf:"varint,5,opt,name=resumed_shard_count,json=resumedShardCount,proto3" json:"resumed_shard_count,omitempty"`
 	// The shards in which a salvage has skipped the removal of a consistent promotion.
 	SkippedRemovalShards []uint32 `protobuf:"varint,6,rep,packed,name=skipped_removal_shards,json=skippedRemovalShards,proto3" json:"skipped_removal_shards,omitempty"`
+	// The shards that a promoted node has found without an intact replica before the rejoin.
+	DamagedShards []uint32 `protobuf:"varint,9,rep,packed,name=damaged_shards,json=damagedShards,proto3" json:"damaged_shards,omitempty"`
 	// The offline.Fingerprint of each copy of the exported_stores that an export has read.
 	// An export of cluster version 3 records none.
 	ExportedFingerprints []uint64 `protobuf:"fixed64,20,rep,packed,name=exported_fingerprints,json=exportedFingerprints,proto3" json:"exported_fingerprints,omitempty"`
@@ -123,6 +125,13 @@ func (x *PromotionRecord) GetResumedShardCount() uint32 {
 func (x *PromotionRecord) GetSkippedRemovalShards() []uint32 {
 	if x != nil {
 		return x.SkippedRemovalShards
+	}
+	return nil
+}
+
+func (x *PromotionRecord) GetDamagedShards() []uint32 {
+	if x != nil {
+		return x.DamagedShards
 	}
 	return nil
 }
@@ -512,7 +521,7 @@ var File_internal_controller_controlpb_promotion_proto protoreflect.FileDescript
 
 const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\n" +
-	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\x9c\x05\n" +
+	"-internal/controller/controlpb/promotion.proto\x12\x0etwinkv.control\x1a\x1capi/twinkv/v1/recovery.proto\"\xc3\x05\n" +
 	"\x0fPromotionRecord\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.twinkv.v1.PromotionReportR\x06report\x124\n" +
 	"\n" +
@@ -521,7 +530,8 @@ const file_internal_controller_controlpb_promotion_proto_rawDesc = "" +
 	"\x0fexported_stores\x18\x03 \x03(\rR\x0eexportedStores\x12!\n" +
 	"\fresumed_logs\x18\x04 \x01(\fR\vresumedLogs\x12.\n" +
 	"\x13resumed_shard_count\x18\x05 \x01(\rR\x11resumedShardCount\x124\n" +
-	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x123\n" +
+	"\x16skipped_removal_shards\x18\x06 \x03(\rR\x14skippedRemovalShards\x12%\n" +
+	"\x0edamaged_shards\x18\t \x03(\rR\rdamagedShards\x123\n" +
 	"\x15exported_fingerprints\x18\x14 \x03(\x06R\x14exportedFingerprints\x12\x1f\n" +
 	"\vpacked_plan\x18( \x01(\fR\n" +
 	"packedPlan\x12*\n" +

@@ -49,6 +49,8 @@ func (k *Keeper) needsExport(node *topology.Node, s *session.Session) bool {
 		return false
 	case record == nil:
 		return true // No promoted node has reported the verdict yet.
+	case len(record.DamagedShards) > 0:
+		return true // An export can precede the discovery of the damage.
 	case slices.Contains(record.ExportedStores, uint32(s.Header.From)) &&
 		!offline.Fingerprint(s.Report.Disk.GetFingerprint()).IsOtherCopy(record.ExportedFingerprints):
 		return false
@@ -127,6 +129,11 @@ func (k *Keeper) AllowRejoin(confirmation string) (*controlpb.Change, string, er
 			"the promotion has not finished on %s; run `twinkv dr promote` again", strings.Join(names, ", "))
 	}
 	if names := k.DescribePromotion().GetUnexportedNodes(); len(names) > 0 && !isConfirmed {
+		if shards := k.State.GetPromotionRecord().GetDamagedShards(); len(shards) > 0 {
+			return nil, "", status.Errorf(codes.FailedPrecondition, "the disks of %s may have the only intact copies of shards %v, which no export contains; "+
+				"after `twinkv dr reconcile`, read the keys that `twinkv salvage` lists with `twinkv inspect`, and then pass --confirm-data-loss CLUSTER_NAME",
+				strings.Join(names, ", "), shards)
+		}
 		return nil, "", status.Errorf(codes.FailedPrecondition,
 			"the disks of %s may hold acknowledged writes that the promotion dropped; "+
 				"stop those nodes and export the writes with `twinkv dr reconcile`, or pass --confirm-data-loss CLUSTER_NAME", strings.Join(names, ", "))

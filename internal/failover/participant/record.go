@@ -99,11 +99,15 @@ func (p *Participant) AmendReport(generation base.Generation, stateID base.State
 // AmendForDamage amends the report of the promotion that started generation, because shard has no intact replica. A promotion
 // reads no data, so the damage may precede it. The host calls it until the fenced site, which may have the data, has rejoined.
 func (p *Participant) AmendForDamage(generation base.Generation, shard base.ShardID, now time.Time) {
-	if record := p.findRecord(generation); record != nil {
-		if amendment := verdict.AmendForDamage(record, shard, now); amendment != nil {
-			p.mergeRecord(&controlpb.PromotionRecord{Report: record.Report, Amendments: []*twinkvv1.Amendment{amendment}}, nil)
-		}
+	record := p.findRecord(generation)
+	if record == nil || slices.Contains(record.DamagedShards, uint32(shard)) {
+		return
 	}
+	added := &controlpb.PromotionRecord{Report: record.Report, DamagedShards: []uint32{uint32(shard)}}
+	if amendment := verdict.AmendForDamage(record, shard, now); amendment != nil {
+		added.Amendments = append(added.Amendments, amendment)
+	}
+	p.mergeRecord(added, nil)
 }
 
 // ExchangeRecord merges the node's record with that of the controllers if they differ. The host calls it
@@ -131,7 +135,7 @@ func (p *Participant) ExchangeRecord(now env.Instant, generation base.Generation
 	p.promotion.nextExchangeAt = now.Add(timing.PromotionRecordInterval)
 	request := &controlpb.PromotionRecord{Report: local.Report, Amendments: local.Amendments,
 		ExportedStores: local.ExportedStores, ExportedFingerprints: local.ExportedFingerprints,
-		SkippedRemovalShards: local.SkippedRemovalShards}
+		SkippedRemovalShards: local.SkippedRemovalShards, DamagedShards: local.DamagedShards}
 	if sendsPlan {
 		request.PromotedStores = p.promotion.promotedStores
 		request.PlanPart, p.promotion.requestedPlanOffset = plantransfer.MakePart(p.proposal.PackedPlan, p.promotion.requestedPlanOffset), nil

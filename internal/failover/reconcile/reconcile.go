@@ -66,6 +66,8 @@ type Summary struct {
 	PartlyReadShards []base.ShardID
 	// UnavailableShards have not resumed since the promotion. All their writes are exported as unproven.
 	UnavailableShards []base.ShardID
+	// DamagedShards have retained writes that may be unreadable. The export omits those.
+	DamagedShards []base.ShardID
 	// MergedShards no longer had all dropped entries. For that part, the export has one transaction with the last
 	// write of each key.
 	MergedShards []base.ShardID
@@ -73,7 +75,7 @@ type Summary struct {
 	Divergences []Divergence
 	// SupersededShards have entries in some store that an earlier forced recovery dropped. The export omits those.
 	SupersededShards []base.ShardID
-	// ExportedStores hold no such entry, and no replica of a shard that is unavailable or has a *PartialShardError.
+	// ExportedStores hold no such entry, and no replica of a shard that is unavailable, is damaged or has a *PartialShardError.
 	ExportedStores []base.StoreID
 	// fingerprints has those of the stores that were read.
 	fingerprints map[base.StoreID]offline.Fingerprint
@@ -149,6 +151,10 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 		} else if affectedShards[shard] != nil && hasUnreadReplica(task.logs, &task.retained, plan.Stores) {
 			summary.PartlyReadShards = append(summary.PartlyReadShards, task.shard)
 		}
+		if affectedShards[shard].GetDamaged() {
+			summary.DamagedShards = append(summary.DamagedShards, task.shard)
+			summary.withholdReplicas(task)
+		}
 		if stores := task.dropSupersededLogs(); len(stores) > 0 {
 			summary.SupersededShards = append(summary.SupersededShards, task.shard)
 			summary.withholdStores(stores...)
@@ -198,9 +204,13 @@ func (s *Summary) addTask(task *shardTask, isReported bool) {
 		s.Unreadable = append(s.Unreadable, task.partial)
 	}
 	if task.partial != nil || task.isUnavailable() {
-		for _, log := range task.logs {
-			s.withholdStores(log.ID.GetStore())
-		}
+		s.withholdReplicas(task)
+	}
+}
+
+func (s *Summary) withholdReplicas(task *shardTask) {
+	for _, log := range task.logs {
+		s.withholdStores(log.ID.GetStore())
 	}
 }
 

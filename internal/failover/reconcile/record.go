@@ -59,7 +59,7 @@ func RecordExport(coordinator *failover.Coordinator, plan *failoverpb.Plan, summ
 func isExportComplete(plan *failoverpb.Plan, summary *Summary) bool {
 	// The store of a running node matters only if a shard lacks its replica.
 	isFailure := func(err error) bool { return !errors.Is(err, disk.ErrLocked) }
-	gaps := slices.Concat(summary.UncoveredShards, summary.PartlyReadShards, summary.UnavailableShards, summary.SupersededShards)
+	gaps := slices.Concat(summary.UncoveredShards, summary.PartlyReadShards, summary.UnavailableShards, summary.SupersededShards, summary.DamagedShards)
 	if len(gaps) > 0 || len(summary.ExportedStores) == 0 || slices.ContainsFunc(summary.Unreadable, isFailure) {
 		return false
 	}

@@ -14,14 +14,14 @@ import (
 // GetRepairManager returns the owner of the damaged replicas.
 func (p *Partition) GetRepairManager() *repair.Manager { return p.repair }
 
-// FindShardWithoutIntactReplica returns a shard that is damaged here and on every other member of this site that has its committed entries.
-func (p *Partition) FindShardWithoutIntactReplica() (shard base.ShardID, isFound bool) {
+// ListShardsWithoutIntactReplica returns those that are damaged here and on every other member of this site that has their committed entries.
+func (p *Partition) ListShardsWithoutIntactReplica() (shards []base.ShardID) {
 	for _, shard := range p.repair.GetDamagedShards() {
 		if r := p.findReplica(shard); r != nil && len(r.getMembers()) > 0 && !r.hasIntactMember(p.options.Self.Site, r.mayHaveCommittedEntries) {
-			return shard, true
+			shards = append(shards, shard)
 		}
 	}
-	return 0, false
+	return shards
 }
 
 // mayHaveCommittedEntries is false if r leads and id has yet to pull committed entries, or an image that a damaged r cannot supply.

@@ -45,6 +45,7 @@ func MergePromotionRecords(current, other *controlpb.PromotionRecord) (*controlp
 		ExportedStores:       UniteSets(current.GetExportedStores(), other.ExportedStores),
 		ExportedFingerprints: UniteSets(current.GetExportedFingerprints(), other.ExportedFingerprints),
 		SkippedRemovalShards: UniteSets(current.GetSkippedRemovalShards(), other.SkippedRemovalShards),
+		DamagedShards:        UniteSets(current.GetDamagedShards(), other.DamagedShards),
 	}
 	if current != nil {
 		merged.Report = current.Report

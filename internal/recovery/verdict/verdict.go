@@ -68,7 +68,7 @@ func HasAttestedDisks(report *twinkvv1.PromotionReport) bool {
 // DescribeLoss returns the amended verdict of record for the ledger of missing writes. Merging records never lowers its revision.
 func DescribeLoss(record *controlpb.PromotionRecord) losses.Verdict {
 	return losses.Verdict{
-		Revision:             1 + uint32(len(ListAmendedStateIDs(record))) + record.ResumedShardCount,
+		Revision:             1 + uint32(len(ListAmendedStateIDs(record))+len(record.DamagedShards)) + record.ResumedShardCount,
 		MayHaveDroppedWrites: len(ListMissingStateIDs(record)) > 0 || HasAttestedDisks(record.Report),
 		RemovalPath:          record.Report.Removal.GetExportPath(),
 		RemovalChecksum:      record.Report.Removal.GetChecksum(),

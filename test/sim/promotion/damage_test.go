@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -66,6 +70,49 @@ func TestUnreadDamageAmendsVerdict(t *testing.T) {
 				c.RunFor(2 * sim.RecordDelay)
 				simtest.RequireVerdict(t, c.ReadPlan().Report, test.missingIDs...)
 				require.Equal(t, test.missingIDs, c.GetSummary().Promotion.PossiblyMissingStateIds)
+			})
+		})
+	}
+}
+
+// The export compares logs, so it does not contain the unreadable write.
+func TestExportOfDamagedShardKeepsRecordOpen(t *testing.T) {
+	for _, order := range []string{"damage known at the promotion", "export after the read", "export before the read"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+				c.CheckReplicas()
+				c.Network.Filter = func(frame *sim.Frame) bool { return frame.Header.Kind != wire.KindCatchUp }
+				for _, p := range c.GetSiteNodes(simtest.West) {
+					if p.DamageValue(0, 0); order == "damage known at the promotion" {
+						p.Storage.State.StartScrub()
+					}
+				}
+				c.RunFor(5 * time.Second)
+				c.PromoteAfterRefusal(simtest.West, c.DestroySite(simtest.East))
+				c.Network.Filter = nil
+				c.RunFor(5 * time.Second)
+				recordExport := func() {
+					plan := c.ReadPlan()
+					recorded, err := reconcile.RecordExport(c.NewCoordinator(nil), plan, c.CollectExport(plan, c.ListFormerStores()).Summary)
+					require.NoError(t, err)
+					require.NoError(t, c.TryAdmin(recorded.Description))
+				}
+				if order == "export before the read" {
+					recordExport()
+				}
+				simtest.WaitForResponse(c, c.SubmitAttempt(c.FindLeader(0), c.NewGet(0, 0)))
+				c.RunFor(2 * sim.RecordDelay)
+				if order != "export before the read" {
+					recordExport()
+				}
+				c.RestoreSite(simtest.East)
+				c.RunFor(2 * sim.RecordDelay)
+				require.Equal(t, string(losses.StatePartlyExported), c.GetSummary().MissingWrites[0].State)
+				require.ErrorContains(t, c.TryAdmin(&twinkvv1.RejoinRequest{}), "--confirm-data-loss")
+				require.True(t, c.ReadPlan().Report.Shards[0].Damaged)
 			})
 		})
 	}

@@ -25,7 +25,8 @@ func (p *promotion) findMissingExecution() *lostExecution {
 
 // mayBeOpen reports whether the cluster may lack the proof that every write which p took back is restored.
 func (p *promotion) mayBeOpen() bool {
-	return !p.isApplied || p.lostDisk != nil || p.hasExportWarning || p.hasAttemptConflict || slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true)
+	return !p.isApplied || p.lostDisk != nil || p.hasExportWarning || p.mayBeDamaged || p.hasAttemptConflict ||
+		slices.Contains(slices.Collect(maps.Values(p.hasConflict)), true)
 }
 
 // checkMissingWrites verifies that the status gives no all-clear while an acknowledged write is absent.

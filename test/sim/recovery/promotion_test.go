@@ -443,9 +443,9 @@ func (s *scenario) rejoinSite() {
 		stopTraffic = s.startTraffic()
 	}
 	rejoin := []string{"dr", "rejoin"}
-	if p.isExportPartial {
-		if result := s.runCommand(rejoin...); result.exitCode == 0 || !containsAny(result.stderr, "may hold the dropped writes") {
-			s.Failf("I11: the export is partial, expected a refusal: %s", result)
+	if p.isExportPartial || p.mayBeDamaged && slices.ContainsFunc(s.ReadPlan().Report.Shards, (*twinkvv1.AffectedShard).GetDamaged) {
+		if result := s.runCommand(rejoin...); result.exitCode == 0 || !containsAny(result.stderr, "may hold the dropped writes", "only intact copies") {
+			s.Failf("I11: the export is partial or a shard is damaged, expected a refusal: %s", result)
 		}
 		rejoin = append(rejoin, "--confirm-data-loss", sim.ClusterName)
 	}

@@ -106,6 +106,8 @@ type reconciliation struct {
 	// conflictKeys are those of the units with a conflict. skippedCounters has those to which they only added instead.
 	conflictKeys, skippedCounters map[string]bool
 	salvagedShards                map[base.ShardID]bool
+	// mayBeDamaged is set if reads may have failed on every replica of a shard before the rejoin.
+	mayBeDamaged bool
 	// rewoundPrefixes are those of the restores and reverts since the promotion.
 	rewoundPrefixes []string
 	// hasConflict has the outcome of each unit that a run has processed.

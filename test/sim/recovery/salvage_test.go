@@ -51,6 +51,12 @@ func (s *scenario) damageReplicas(shard base.ShardID, keys []string) (unreadable
 	return unreadable
 }
 
+func (s *scenario) recordPossibleDamage() {
+	if p := s.promotion; p != nil && !p.isRejoined {
+		p.mayBeDamaged = true
+	}
+}
+
 func (s *scenario) hasDamagedReplica() bool {
 	return slices.ContainsFunc(s.GetNodes(), func(p *sim.Process) bool {
 		return p.IsRunning() && p.GetNode().CollectMeasurements().Storage.DamagedReplicaCount > 0
@@ -68,6 +74,7 @@ func (s *scenario) salvageShard() {
 	if s.hasBothSites() {
 		s.waitForReplicas()
 	}
+	s.recordPossibleDamage()
 	s.RunFor(time.Second) // The followers apply the last writes.
 	s.Random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	startedAt, expected, unreadable := s.GetTime(), a.getState().cloneState(), s.damageReplicas(s.computeShard(a), keys[:3])
@@ -104,6 +111,7 @@ func (s *scenario) salvageShard() {
 
 // failReadsBriefly makes table reads fail on some or all nodes while clients write. That is no damage, so nothing may be lost.
 func (s *scenario) failReadsBriefly() {
+	s.recordPossibleDamage()
 	stopTraffic, failureRate := s.startTraffic(), sim.DrawItem(s.Cluster, []float64{0.4, 1})
 	for _, p := range s.GetNodes() {
 		if p.IsRunning() && s.DrawChance(failureRate) {
