@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -131,17 +133,12 @@ func expandPaths(ctx context.Context, paths []string) (expanded []string, _ erro
 	return expanded, nil
 }
 
-// isEmptyMatch reports whether path is an empty directory that DIRECTORY/* may have matched, such as lost+found or that of a failed
-// backup. A shell leaves no trace of the pattern, except that the paths have one parent.
-func isEmptyMatch(ctx context.Context, path string, arguments []string) bool {
-	isMatch := slices.ContainsFunc(arguments, func(other string) bool {
-		isCandidate := strings.HasSuffix(other, "/*") || other != path && !filestore.IsObjectPath(other)
-		return isCandidate && filestore.JoinPath(other, "..") == filestore.JoinPath(path, "..")
-	})
-	for range filestore.IterateEntries(ctx, path) { // An absent local directory yields an error.
-		return false
-	}
-	return isMatch
+// isEmptyDirectory is false for a local directory that is absent or unreadable.
+func isEmptyDirectory(ctx context.Context, path string) bool {
+	next, stop := iter.Pull2(filestore.IterateEntries(ctx, path))
+	defer stop()
+	_, err, hasEntry := next()
+	return err == nil && !hasEntry
 }
 
 // openBackups skips the paths in which no backup has finished, so that a running, failed or killed backup does not break
@@ -159,10 +156,12 @@ func openBackups(command *cobra.Command, arguments []string, identities agefile.
 			backups = append(backups, opened)
 		case hasOthers && errors.Is(err, backup.ErrUnfinished):
 			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: %v.\n", path, backup.ErrUnfinished)
-		case hasOthers && errors.Is(err, fs.ErrNotExist) && isEmptyMatch(ctx, path, arguments):
-			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: the directory is empty.\n", path)
-		default:
+		case !hasOthers || !errors.Is(err, fs.ErrNotExist) || !isEmptyDirectory(ctx, path):
 			return backups, err
+		case slices.Contains(arguments, path) && filepath.Base(path) != "lost+found": // It may be a volume that is not mounted.
+			return backups, cmdutil.NewUsageError("%s: no backup is at this path; if none is expected there, omit it, or quote 'DIRECTORY/*'", path)
+		default:
+			fmt.Fprintf(command.ErrOrStderr(), "Skipped %q: the directory is empty.\n", path)
 		}
 	}
 	return backups, nil

@@ -44,6 +44,9 @@ func TestEmptyDirectoryBesideBackupsBreaksNoChain(t *testing.T) {
 	f.RequireRefusal(2, "no such file", "backup", "verify", fullPath, emptyPath)
 	require.NoError(t, os.Mkdir(emptyPath, 0o700))
 	f.RunCommand("backup", "verify", fullPath, emptyPath)
+	unmountedPath := filepath.Join(root, "incremental")
+	require.NoError(t, os.Mkdir(unmountedPath, 0o700))
+	f.RequireRefusal(2, "omit it, or quote", "backup", "verify", fullPath, unmountedPath)
 	f.RunCommand("backup", "verify", root+"/*")
 }
 
