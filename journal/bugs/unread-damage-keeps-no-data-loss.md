@@ -17,7 +17,14 @@ The first report is still `no-data-loss`: a promotion that read every value woul
 
 A model-run independent test of that fix damaged the value only on the voter, while the learner had missed the write. The verdict stayed, although the learner could never finish its copy.
 A member that the leader has in catch-up no longer counts, as in the promotion's own survey. `TestDamageBesideLaggingReplicaAmendsVerdict` shows it.
-The report is also amended if that member later catches up from the log. A lagging member that is down counts until it answers.
+A lagging member that is down counts until it answers.
+
+## An intact replica in catch-up counted as lost
+
+A model-run independent test of that second fix stopped a node after the promotion, and damaged a value on its partner. The node's return turned a true `no-data-loss` into `possible-data-loss`, although it repaired the value.
+One tick in catch-up sufficed, whichever entries the member lacked. Now it is discounted only if its catch-up has stalled, and it has acknowledged no entry of the leader's term; such an entry follows all entries from before the promotion.
+`TestDamageBesideIntactReplicaInCatchUpKeepsVerdict` shows it. The cost is that a true amendment waits for five retries without progress.
+A leader that was elected during the member's absence cannot tell what it holds, so it still amends the report if that catch-up stalls.
 
 ## An empty export closed the record
 

@@ -24,10 +24,11 @@ func (p *Partition) ListShardsWithoutIntactReplica() (shards []base.ShardID) {
 	return shards
 }
 
-// mayHaveCommittedEntries is false if r leads and id has yet to pull committed entries, or an image that a damaged r cannot supply.
+// mayHaveCommittedEntries is false if r leads and id is stalled in a catch-up that may include entries from before the promotion,
+// as when it needs an image that a damaged r cannot supply.
 func (r *replica) mayHaveCommittedEntries(id base.ReplicaID) bool {
 	progress, _ := r.group.GetProgress(id)
-	return progress.State != raft.ProgressCatchUp
+	return progress.State != raft.ProgressCatchUp || !progress.IsStalled() || r.group.HoldsEntryOfTerm(id)
 }
 
 func (r *replica) markDamaged() *repair.Damage {

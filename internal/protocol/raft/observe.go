@@ -158,6 +158,12 @@ func (g *Group) HoldsLatestConfig(id base.ReplicaID) bool {
 	return member != nil && member.Match >= g.configs[len(g.configs)-1].index
 }
 
+// HoldsEntryOfTerm reports whether a leader knows that member id holds an entry of its term, and so all entries of earlier terms.
+func (g *Group) HoldsEntryOfTerm(id base.ReplicaID) bool {
+	member := g.findPeer(id)
+	return member != nil && member.Match >= g.leadership.firstIndex
+}
+
 // GetTransferTarget returns the target of the leadership transfer in progress, or zero.
 func (g *Group) GetTransferTarget() base.ReplicaID {
 	if g.role != RoleLeader {

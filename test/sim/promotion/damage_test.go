@@ -45,6 +45,47 @@ func TestDamageBesideLaggingReplicaAmendsVerdict(t *testing.T) {
 	})
 }
 
+// The partner has every write from before the promotion, and pulls only later ones.
+func TestDamageBesideIntactReplicaInCatchUpKeepsVerdict(t *testing.T) {
+	for name, catchUpDelay := range map[string]time.Duration{"immediate catch-up": 0, "stalled catch-up": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1, CheckpointSize: 8 << 10}
+			simtest.RunScenario(t, options, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+				c.CheckReplicas()
+				layout := c.GetLayout(0)
+				partner := layout[topology.SlotLearner]
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+				require.NoError(t, err)
+				report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+				require.NoError(t, err)
+				simtest.RequireVerdict(t, report)
+				c.RunFor(30 * time.Second)
+				leader := c.FindLeader(0)
+				if leader == partner {
+					partner = layout[topology.SlotSecondaryVoter]
+				}
+				partner.HoldDown()
+				c.RunFor(5 * time.Second)
+				simtest.WriteBulkKeys(c, 0, 200, 400)
+				c.RunFor(time.Second)
+				leader.DamageValue(0, 0)
+				c.SubmitAttempt(leader, c.NewGet(0, 0))
+				c.RunFor(3 * time.Second)
+				c.Network.Filter = func(frame *sim.Frame) bool { return catchUpDelay == 0 || frame.Header.Kind != wire.KindCatchUp }
+				simtest.Release(partner)
+				c.RunFor(catchUpDelay)
+				c.Network.Filter = nil
+				c.RunFor(20*time.Second + 2*sim.RecordDelay)
+				c.RunOperations(time.Minute, c.NewGet(0, 0))
+				simtest.RequireVerdict(t, c.ReadPlan().Report)
+			})
+		})
+	}
+}
+
 // Nothing reads the damaged value before the promotion.
 func TestUnreadDamageAmendsVerdict(t *testing.T) {
 	for name, test := range map[string]struct {
