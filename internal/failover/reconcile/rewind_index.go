@@ -41,6 +41,8 @@ type revertIndex struct {
 	// pending are the writes since the last finished revert, and uncovered those of them that no end has covered yet.
 	pending, uncovered []rewindMarker
 	hasRevertEnd       bool
+	// endVersions has the version of each markerRevertEnd so far.
+	endVersions []base.Version
 }
 
 func (x *revertIndex) addTransaction(t *Transaction) error {
@@ -52,12 +54,15 @@ func (x *revertIndex) addTransaction(t *Transaction) error {
 		switch marker.kind {
 		case markerWrite:
 			x.unfinishedCounts[t.Version]++
-			x.pending, x.uncovered = append(x.pending, marker), append(x.uncovered, marker)
+			// A removal of version.V5 can have a write after its own end. It stays unfinished, because the next end is another revert's.
+			if !slices.Contains(x.endVersions, marker.version) {
+				x.pending, x.uncovered = append(x.pending, marker), append(x.uncovered, marker)
+			}
 		case markerRestoreEnd:
 			x.unfinishedCounts[t.Version]++
 			x.pending, x.uncovered = nil, nil
 		case markerRevertEnd:
-			x.hasRevertEnd = true
+			x.hasRevertEnd, x.endVersions = true, append(x.endVersions, marker.version)
 			x.addRevertEnd(marker)
 		}
 	}

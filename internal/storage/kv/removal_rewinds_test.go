@@ -81,3 +81,14 @@ func TestRemovalKeepsEndOfJobWithItsReplacedWrites(t *testing.T) {
 		require.Equal(t, []base.Version{8, 8}, []base.Version{items[0].unit, items[1].unit})
 	}
 }
+
+// A second end would count as another revert, which the shards that export from their logs lack.
+func TestRemovalExportsOnlyOriginalEndOfReappliedRevert(t *testing.T) {
+	original := command.Rewind{Prefix: []byte("config/"), First: 3, End: 4, IsFinished: true}
+	end := command.MakeRewindEnd(&original, 5)
+	for _, isInexact := range []bool{false, true} {
+		converted := command.Rewind{Prefix: original.Prefix, First: 3, End: 20, EndVersion: 5, IsFinished: true, IsInexact: isInexact}
+		stored := command.RequestRecord{Result: command.Result{Status: command.StatusApplied, Version: 9}, Rewind: &converted}
+		require.Equal(t, []removalItem{{unit: 5, request: &end}}, newUnitBuilder().listItems([]command.RequestRecord{end, stored}))
+	}
+}

@@ -145,6 +145,8 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		request := &requests[index]
 		item := removalItem{request: request, unit: request.Result.Version}
 		switch writer, found := slices.BinarySearch(u.versions, item.unit); {
+		case isReappliedRevertRewind(request):
+			continue // The reapplication has also stored the original end, which alone identifies the revert in all shards.
 		case request.IsRewindEnd():
 			*request = command.MakeRewindEnd(request.Rewind, item.unit)
 		case !request.IsImported && (request.IsRevertEnd() || request.IsRestoreEnd()):
@@ -161,6 +163,11 @@ func (u *unitBuilder) listItems(requests []command.RequestRecord) []removalItem 
 		u.markSingleWrites(items)
 	}
 	return items
+}
+
+// isReappliedRevertRewind reports whether request has a Rewind that listRevertRewinds has converted to the epochs of this site.
+func isReappliedRevertRewind(request *command.RequestRecord) bool {
+	return request.IsRewindEnd() && !request.IsImported && request.Rewind.First != 0 && request.Rewind.EndVersion != 0
 }
 
 // markSingleWrites sets that field of the items whose unit is one such command.
