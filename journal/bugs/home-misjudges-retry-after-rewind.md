@@ -22,3 +22,14 @@ A model-run independent test found both. `TestRandomRetriesAfterPartialReverts` 
 |---|---|---|
 | About 22% of the retries of partly reverted transfers were replayed as successes | Another shard rejected its prepare before the home voted. The decide of that rejection found the success by the first key alone, and the inspection skipped the home | A success from such a decide is inspected in the home too. That costs one entry, beside those of the other shards |
 | After a revert and a promotion without a loss, 85 of 100 retries failed with `partly_applied` | Any receipt from before the home's recovery counted as a loss by that recovery | The home reports the epoch of its last success. Only a later receipt gives `partly_applied` (`TestRetryOfSplitSecondExecutionIsPartlyApplied`) |
+
+## After a reapplied or resolved revert
+
+A model-run independent test found both cases.
+
+**Reapplied, fixed.** `apply` put back transfers and a revert that had split them, and 93 of 100 retries were replayed as successes. The receipt of a reapplied part has a version of the new site, which the old site's `EndVersion` exempted from the revert.
+From version 6 on, the inexact rewind of a reapplied revert exempts only the old site's later versions, and its epochs bound the new ones. `TestRetryOfTransferSplitByReappliedRevertFails` checks that.
+The cost is a needless `partly_reverted` for the retry of a later write with a new version, within the prefix and the epoch of the revert's return. Rewinds that entries of version 5 store are unchanged.
+
+**Resolved, open.** `resolve --apply` of a dropped revert stores no rewind, so the retry of a write that it has removed is replayed as a success (`TestKnownIssueRetryAfterResolvedRevertReplaysRemovedWrite`).
+An inexact rewind would refuse that retry. But the export of a later removal would list it as the end of a revert, and it would make the presence of later conflicts unknown. Both need a design.

@@ -64,7 +64,8 @@ type Rewind struct {
 	IsInexact bool
 	// EndVersion, unless it is zero, exempts the writes from that version on. It needs version.V4.
 	EndVersion base.Version
-	// FirstVersion exempts the writes before that version. It needs version.V5.
+	// FirstVersion exempts the writes before that version. It needs version.V5. If it exceeds the EndVersion of an inexact
+	// Rewind, only the versions from EndVersion up to but excluding FirstVersion are exempt. That needs version.V6.
 	FirstVersion base.Version
 	// Epoch is that of the entry that stored the Rewind. It is not encoded.
 	Epoch base.Epoch
@@ -173,9 +174,14 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 
 // selectForRecord omits each Rewind whose versions exempt record.
 func (r Rewinds) selectForRecord(record *RequestRecord) Rewinds {
-	return slices.DeleteFunc(slices.Clone(r), func(rewind *Rewind) bool {
-		return rewind.EndVersion != 0 && record.Result.Version >= rewind.EndVersion || record.Result.Version < rewind.FirstVersion
-	})
+	return slices.DeleteFunc(slices.Clone(r), func(rewind *Rewind) bool { return rewind.exemptsVersion(record.Result.Version) })
+}
+
+func (r *Rewind) exemptsVersion(version base.Version) bool {
+	if r.IsInexact && r.EndVersion != 0 && r.FirstVersion > r.EndVersion {
+		return r.EndVersion <= version && version < r.FirstVersion
+	}
+	return r.EndVersion != 0 && version >= r.EndVersion || version < r.FirstVersion
 }
 
 // evaluateRule counts a list that r lacks as PresenceUnknown.

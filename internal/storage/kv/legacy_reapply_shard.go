@@ -89,7 +89,7 @@ func (s legacyShard) planLegacyRequests(exported *command.Reapplication, promoti
 	if _, plan.firstRewindSlot, err = s.batch.listSlots(s.handle, nil); err != nil {
 		return plan, err
 	}
-	ends, _, err := s.listRevertRewinds(&command.Reapplication{Requests: exported.Requests}, firstCommand.Epoch)
+	ends, _, err := s.listRevertRewinds(&command.Reapplication{Requests: exported.Requests}, firstCommand.Epoch, 0)
 	plan.rewinds = append(plan.rewinds, ends...)
 	return plan, err
 }

@@ -89,7 +89,7 @@ type reapplyTransaction interface {
 // openTransaction is reapply.OpenTransaction with the rules that the format of header selects.
 func (s *reapplyShard) openTransaction(context reapply.Context, state *reapply.State, header *command.Reapplication) reapplyTransaction {
 	if header.IsVersion5 {
-		if transaction := reapplyv5.OpenTransaction(s, context, state, header); transaction != nil {
+		if transaction := reapplyv5.OpenTransaction(version5Shard{s}, context, state, header); transaction != nil {
 			return transaction
 		}
 	} else if transaction := reapply.OpenTransaction(s, context, state, header); transaction != nil {
@@ -187,6 +187,19 @@ func (s *reapplyShard) FindIssuingGeneration(version base.Version) base.Generati
 }
 
 func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error {
+	firstTerm := base.MakeRecoveryTerm(s.term.CountPromotions() * base.RecoveriesPerGeneration)
+	return s.installContents(part, firstEpoch, base.ComputeVersion(firstTerm, 0))
+}
+
+// version5Shard keeps the results of the entries with command.Reapplication.IsVersion5.
+type version5Shard struct{ *reapplyShard }
+
+func (s version5Shard) InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error {
+	return s.installContents(part, firstEpoch, 0)
+}
+
+// installContents passes firstEpoch and firstVersion to listRevertRewinds.
+func (s *reapplyShard) installContents(part *command.Reapplication, firstEpoch base.Epoch, firstVersion base.Version) error {
 	for index := range part.Writes { // A job has validated the key in an earlier entry.
 		if _, err := s.batch.readHeader(s.handle, part.Writes[index].Key); err != nil {
 			return err
@@ -200,7 +213,7 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch b
 	if err != nil {
 		return err
 	}
-	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, firstEpoch); err != nil {
+	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, firstEpoch, firstVersion); err != nil {
 		return err
 	}
 	if part.Action == command.ReapplyForce {

@@ -9,8 +9,10 @@ import (
 )
 
 // listRevertRewinds returns the rewinds for the ends of dropped reverts in part, and the slot for the first.
-// firstEpoch is reapply.Progress.FirstEpoch.
-func (s *reapplyShard) listRevertRewinds(part *command.Reapplication, firstEpoch base.Epoch) (rewinds []command.Rewind, freeSlot uint32, _ error) {
+// firstEpoch is reapply.Progress.FirstEpoch. firstVersion is a lower bound of the versions of the current generation, or zero below version.V6.
+func (s *reapplyShard) listRevertRewinds(
+	part *command.Reapplication, firstEpoch base.Epoch, firstVersion base.Version,
+) (rewinds []command.Rewind, freeSlot uint32, _ error) {
 	requests := part.Requests
 	var ends []command.RequestRecord
 	for index := range requests {
@@ -37,6 +39,11 @@ func (s *reapplyShard) listRevertRewinds(part *command.Reapplication, firstEpoch
 		} else { // A reverted write may have had no net effect. The epochs of reapplied ones follow another site's clock.
 			rewind.First, rewind.End = max(min(rewind.First, firstEpoch), 1), s.batch.epoch+1
 			rewind.EndVersion, rewind.IsInexact = end.Result.Version, true
+			if firstVersion > rewind.EndVersion { // The receipt of a reapplied part has a new version, even if it precedes the revert.
+				rewind.FirstVersion = firstVersion
+			} else if firstVersion != 0 { // After base.IsVersionBeyondGeneration, the versions of both generations can overlap.
+				rewind.EndVersion = max(rewind.EndVersion, base.ComputeVersion(s.batch.entry.Term, s.batch.entry.Index))
+			}
 		}
 		rewind.IsFinished = true
 		rewinds = append(rewinds, rewind)
