@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -131,6 +132,25 @@ func computeShardChecksum(t *testing.T, store *Store) Checksum {
 	image, err := store.OpenImage(0)
 	require.NoError(t, err)
 	return computeChecksum(t, image)
+}
+
+func TestRemovalDeletesFeedItemsOfRemovedEntries(t *testing.T) {
+	store := buildVersionedStore(t, version.Latest, nil)
+	store.SetFeedEnabled(true)
+	countFeedItems := func() (itemCount int) {
+		prefix := schema.AppendKeyspacePrefix(nil, schema.KindFeed, 0, store.getCommitted(0).keyspace)
+		require.NoError(t, store.engine.ScanRecords(prefix, schema.MakePrefixEnd(prefix), func(engine.Cursor) bool {
+			itemCount++
+			return true
+		}))
+		return itemCount
+	}
+	written := &promotedLog{t: t, entries: []raft.Entry{makeEpochPut(1, 1, "retained"), makeEpochPut(2, 2, "removed")}}
+	written.applyTo(store)
+	require.Equal(t, 2, countFeedItems())
+
+	startRemoval(t, written.entries, 2).completeRemoval(store)
+	require.Equal(t, 1, countFeedItems())
 }
 
 // Between the steps, the leader changes, replicas lose power or are replaced by their image, and the site is promoted again.

@@ -121,12 +121,16 @@ func TestExportOfDamagedShardKeepsRecordOpen(t *testing.T) {
 	for _, order := range []string{"damage known at the promotion", "export after the read", "export before the read"} {
 		t.Run(order, func(t *testing.T) {
 			t.Parallel()
-			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+			// Each site has a node without the shard, whose store is exported whole.
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
 				c.WaitUntilSettled()
 				c.RunOperations(time.Minute, c.NewPut(0, 0))
 				c.CheckReplicas()
 				c.Network.Filter = func(frame *sim.Frame) bool { return frame.Header.Kind != wire.KindCatchUp }
 				for _, p := range c.GetSiteNodes(simtest.West) {
+					if p.GetGroup(0) == nil {
+						continue
+					}
 					if p.DamageValue(0, 0); order == "damage known at the promotion" {
 						p.Storage.State.StartScrub()
 					}
@@ -139,6 +143,7 @@ func TestExportOfDamagedShardKeepsRecordOpen(t *testing.T) {
 					plan := c.ReadPlan()
 					recorded, err := reconcile.RecordExport(c.NewCoordinator(nil), plan, c.CollectExport(plan, c.ListFormerStores()).Summary)
 					require.NoError(t, err)
+					require.Equal(t, order == "export before the read", recorded.Description.Complete)
 					require.NoError(t, c.TryAdmin(recorded.Description))
 				}
 				if order == "export before the read" {
