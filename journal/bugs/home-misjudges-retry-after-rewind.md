@@ -29,7 +29,9 @@ A model-run independent test found both cases.
 
 **Reapplied, fixed.** `apply` put back transfers and a revert that had split them, and 93 of 100 retries were replayed as successes. The receipt of a reapplied part has a version of the new site, which the old site's `EndVersion` exempted from the revert.
 From version 6 on, the inexact rewind of a reapplied revert exempts only the old site's later versions, and its epochs bound the new ones. `TestRetryOfTransferSplitByReappliedRevertFails` checks that.
-The cost is a needless `partly_reverted` for the retry of a later write with a new version, within the prefix and the epoch of the revert's return. Rewinds that entries of version 5 store are unchanged.
+The cost is a needless `partly_reverted` for the retry of a later write with a new version, within the prefix. Rewinds that entries of version 5 store are unchanged.
+That cost is an open regression. In a shard where the revert changed no key, it covers every write from the promotion until `apply`: 80 of 80 such retries failed in a further independent test, and none on dc4230ee.
+`listRevertRewinds` starts the rewind at the generation's first version. Starting at the shard's first reapplied version would exclude the writes before `apply`, but not those beside it. The README's test covers only an earlier write.
 
 **Resolved, open.** `resolve --apply` of a dropped revert stores no rewind, so the retry of a write that it has removed is replayed as a success (`TestKnownIssueRetryAfterResolvedRevertReplaysRemovedWrite`).
 An inexact rewind would refuse that retry. But the export of a later removal would list it as the end of a revert, and it would make the presence of later conflicts unknown. Both need a design.
