@@ -35,3 +35,11 @@ That cost is an open regression. In a shard where the revert changed no key, it 
 
 **Resolved, open.** `resolve --apply` of a dropped revert stores no rewind, so the retry of a write that it has removed is replayed as a success (`TestKnownIssueRetryAfterResolvedRevertReplaysRemovedWrite`).
 An inexact rewind would refuse that retry. But the export of a later removal would list it as the end of a revert, and it would make the presence of later conflicts unknown. Both need a design.
+
+## After a second promotion
+
+A model-run independent test found both cases on real processes. Both are open and have no test. Each needs transfers and a revert of their credits in async, a site loss, `apply` outside sync, and the loss of the other site.
+
+**The revert is split, a regression.** With only some of 16 shards replicating during `apply`, the revert returned in 10, and 78 of 200 credits stayed. Its writes are renumbered, but its end and write marker keep the old version, so `unitBuilder.listItems` puts them in different units. The proposed fix gives both the unit of the reapplied `Rewind` record.
+
+**Retries succeed falsely, also on dc4230ee.** With the whole `apply` dropped, 200 of 200 retries succeeded without their credit. By reading, the inexact rewind exempts all versions of the second generation. The proposed fix sets `FirstVersion` to the first version of the generation after the one that issued the end.
