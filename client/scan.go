@@ -13,6 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -67,6 +68,7 @@ func (c *Client) ScanAll(ctx context.Context, prefix []byte) iter.Seq2[Item, err
 
 // ScanPages iterates over the page that options select and all later ones. It stops after an error. Later pages of an
 // ordered scan without a {tag} grow up to 32 MiB, which makes it much cheaper than repeated calls of [Client.Scan].
+// With a {tag} and no Limit, they grow up to 2 MiB.
 func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[ScanPage, error] {
 	return func(yield func(ScanPage, error) bool) {
 		scan, err := c.newScan(options)
@@ -75,7 +77,7 @@ func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[S
 			return
 		}
 		for {
-			page, err := c.readPage(ctx, scan)
+			page, err := c.readNextPage(ctx, scan)
 			if !yield(page, err) || page.Cursor == nil {
 				return
 			}
@@ -92,13 +94,37 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions) (ScanPage, error
 	return c.readPage(ctx, scan)
 }
 
+// readNextPage advances scan by one page, and sizes the following one. A grown page that times out is empty, because its
+// size may have been the cause. The next one has the initial size.
+func (c *Client) readNextPage(ctx context.Context, scan *scanState) (ScanPage, error) {
+	previous, start, timeout := *scan, time.Now(), c.getPageTimeout(ctx)
+	page, err := c.readPage(ctx, scan)
+	switch duration := time.Since(start); {
+	case err == nil:
+		scan.sizer.observePage(page.Items, duration, timeout)
+	case duration >= timeout*9/10 && ctx.Err() == nil && scan.sizer.hasGrown():
+		*scan = previous
+		scan.items = nil
+		scan.sizer.resetLimits()
+		return scan.makePage(), nil
+	}
+	return page, err
+}
+
+func (c *Client) getPageTimeout(ctx context.Context) time.Duration {
+	timeout := c.router.GetMaxTimeout()
+	if deadline, found := ctx.Deadline(); found {
+		return min(timeout, time.Until(deadline))
+	}
+	if c.timeout > 0 {
+		return min(timeout, c.timeout)
+	}
+	return timeout
+}
+
 // readPage advances scan by one page.
 func (c *Client) readPage(ctx context.Context, scan *scanState) (ScanPage, error) {
-	timeout := c.router.GetMaxTimeout()
-	if _, found := ctx.Deadline(); !found && c.timeout > 0 {
-		timeout = min(timeout, c.timeout)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, c.getPageTimeout(ctx))
 	defer cancel()
 	readItems := c.readShardPages
 	if scan.isMerged {
@@ -142,10 +168,12 @@ type scanState struct {
 	endKey          []byte
 	items           []Item
 	size            int
-	// isMerged is set if each page reads all shards, with up to mergedLimit items. shard is then zero before the end.
-	isMerged    bool
-	mergedLimit int
-	deferred    *deferredWait
+	// isMerged is set if each page reads all shards. shard is then zero before the end.
+	isMerged bool
+	// isExtended is set if the nodes accept all fields of command.ScanScope.
+	isExtended bool
+	sizer      pageSizer
+	deferred   *deferredWait
 }
 
 func (c *Client) newScan(options ScanOptions) (*scanState, error) {
@@ -156,10 +184,24 @@ func (c *Client) newScan(options ScanOptions) (*scanState, error) {
 		scan.shard = int(c.ComputeShard(options.Prefix))
 		scan.endShard = scan.shard + 1
 	}
-	if len(options.Start) > 0 {
-		scan.query.Scope = &command.ScanScope{First: bytes.Clone(options.Start)}
+	scope := command.ScanScope{First: bytes.Clone(options.Start)}
+	if len(scan.endKey) <= MaxKeySize && bytes.HasPrefix(scan.endKey, options.Prefix) {
+		scope.Last = scan.endKey
 	}
-	scan.isMerged, scan.mergedLimit = !options.Unordered && scan.endShard-scan.shard > 1, scan.query.Limit
+	if len(scope.First)+len(scope.Last) > 0 {
+		scan.query.Scope = &scope
+	}
+	scan.isMerged = !options.Unordered && scan.endShard-scan.shard > 1
+	scan.isExtended = c.router.GetTopology().ClusterVersion >= version.V6
+	initialLimits := command.PageLimits{ItemCount: scan.query.Limit, Size: command.MaxPageSize}
+	switch {
+	case scan.isMerged:
+		scan.sizer = makePageSizer(initialLimits, maxMergedLimits)
+	case scan.isExtended && options.Limit == 0 && scan.endShard-scan.shard == 1:
+		scan.sizer = makePageSizer(initialLimits, maxResponseLimits)
+	default:
+		scan.sizer = makePageSizer(initialLimits, initialLimits)
+	}
 	if len(options.Cursor) > 0 {
 		reader := codec.MakeReader(options.Cursor)
 		shard, after := reader.ReadUvarint(), reader.ReadBytes()
@@ -221,7 +263,7 @@ func convertItem(item command.Item) Item {
 }
 
 func (s *scanState) isFull() bool {
-	return len(s.items) >= s.query.Limit || s.size >= command.MaxPageSize
+	return len(s.items) >= s.sizer.limits.ItemCount || s.size >= s.sizer.limits.Size
 }
 
 func (s *scanState) makePage() ScanPage {
@@ -254,7 +296,11 @@ func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*
 	unfinished := newCountdown(count)
 	results, calls := make([]*queryCall, count), make([]*router.Call, count)
 	query := scan.query
-	query.Limit -= len(scan.items)
+	query.Limit = scan.sizer.limits.ItemCount - len(scan.items)
+	if scan.sizer.hasGrown() {
+		scope := query.GetScope()
+		scope.MaxSize, query.Scope = scan.sizer.limits.Size, &scope
+	}
 	for offset := range count {
 		call := &queryCall{unfinished: unfinished, deferred: scan.deferred}
 		call.Handler, call.Request = call, c.makeScanRequest(base.ShardID(scan.shard+offset), query)

@@ -38,8 +38,15 @@ func (w *deferredWait) addResponse(response *command.Response) {
 	w.deferral, w.stateID = command.MergeDeferrals(w.deferral, response.Deferral), max(w.stateID, response.StateID)
 }
 
-// awaitBothSites returns once both sites hold all that the page of scan reflects. Every read of that page has finished.
+func (w *deferredWait) clone() *deferredWait {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return &deferredWait{deferral: w.deferral, generation: w.generation, stateID: w.stateID}
+}
+
+// awaitBothSites returns once both sites hold all that the page of scan reflects.
 func (c *Client) awaitBothSites(ctx context.Context, scan *scanState) error {
+	scan.deferred = scan.deferred.clone() // A read whose result the page omits may still finish.
 	if scan.deferred.deferral == nil {
 		return nil
 	}

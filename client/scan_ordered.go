@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,16 +13,9 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/scanmerge"
-)
-
-// The limits of a merged page of [Client.ScanPages]. Each merged page visits every shard, so a large one costs less
-// per key.
-const (
-	maxMergedItemCount = 128 * MaxScanLimit
-	maxMergedGrowth    = 8
-	maxMergedSize      = 32 << 20
 )
 
 // A node runs three merged pages at a time, so more than maxConcurrentMergeCount of one Client would only take each
@@ -34,8 +28,15 @@ const (
 const (
 	// estimateLastKey reads one in sampleDivisor shards.
 	sampleDivisor = 128
-	// targetFillPercent leaves room in a page for the error of that estimate.
+	// targetFillPercent leaves room in a page, and in a response, for the error of an estimate.
 	targetFillPercent = 85
+)
+
+// The first read of a group of shards asks for twice its share of the page, and these margins. The responses of all
+// nodes together are then a few pages, and a second request is rare.
+const (
+	shareMarginItemCount = 32
+	shareMarginSize      = 16 << 10
 )
 
 type (
@@ -43,20 +44,19 @@ type (
 	groupResult = scanmerge.Result[router.ShardGroup]
 )
 
-// pageLimits end a merged page with the item that reaches itemCount items or size bytes.
-type pageLimits struct{ itemCount, size int }
-
 // orderedScan reads one page of all shards in key order. It asks each node for the shards that it presumably serves.
 // Shards that a node refuses go to the next candidate, and finally to the router one by one.
 type orderedScan struct {
-	client   *Client
-	query    command.Query
-	deadline time.Time
-	deferred *deferredWait
-	// lastKey, unless nil, is the inclusive end of the page.
+	client     *Client
+	query      command.Query
+	isExtended bool
+	// From softDeadline on, a merge returns the part of the page that is complete.
+	softDeadline, deadline time.Time
+	deferred               *deferredWait
+	// lastKey, unless nil, is the inclusive end of the page. The scan may have further keys.
 	lastKey []byte
-	// calls are the requests of this page so far.
-	calls []*groupCall
+	// calls are the requests of the current merge.
+	calls []*router.Call
 }
 
 // acquireMergeSlot leaves at least half of the time until deadline for the page.
@@ -71,88 +71,121 @@ func (c *Client) acquireMergeSlot(ctx context.Context, deadline time.Time) error
 	}
 }
 
-// readMergedPage reads one page of all shards. It sizes the next one to take a third of the timeout. A fixed duration
-// could be below that of visiting the shards of a busy cluster, and the pages would then never grow.
-func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline time.Time) (err error) {
-	maxDuration := time.Until(deadline) / 3
+// readMergedPage reads one page of all shards.
+func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline time.Time) error {
 	if err := c.acquireMergeSlot(ctx, deadline); err != nil {
 		return err
 	}
 	defer func() { <-c.mergedPageSlots }()
-	start := time.Now()
-	limits := pageLimits{scan.mergedLimit, min(command.ComputePageSize(scan.mergedLimit), maxMergedSize)}
-	shards := make([]base.ShardID, c.GetShardCount())
-	for index := range shards {
-		shards[index] = base.ShardID(index)
+	ordered := &orderedScan{
+		client: c, query: scan.query, isExtended: scan.isExtended, deferred: scan.deferred,
+		softDeadline: time.Now().Add(time.Until(deadline) / 2), deadline: deadline,
 	}
-	ordered := &orderedScan{client: c, query: scan.query, deadline: deadline, deferred: scan.deferred}
-	if limits.size > command.MaxPageSize {
-		if ordered.lastKey, err = ordered.estimateLastKey(ctx, shards, limits); err != nil {
-			return err
-		}
-	}
-	page, err := ordered.mergeShards(ctx, shards, limits)
+	page, err := ordered.readKeys(ctx, scan.sizer.limits)
 	if err != nil {
 		return err
 	}
-	hasReachedEnd := scan.truncateAtEndKey(&page)
+	hasReachedEnd, lastKey := scan.truncateAtEndKey(&page), ordered.lastKey
+	if page.HasMore {
+		lastKey = page.Items[len(page.Items)-1].Key
+	} else if hasReachedEnd {
+		lastKey = nil
+	}
+	if page, err = ordered.resolvePlaceholders(ctx, page.Items, scan.sizer.limits); err != nil {
+		return err
+	}
+	if page.HasMore {
+		lastKey = page.Items[len(page.Items)-1].Key
+	}
 	scan.items = make([]Item, len(page.Items))
 	for index, item := range page.Items {
-		scan.items[index], scan.query.After = convertItem(item), item.Key
+		scan.items[index] = convertItem(item)
 	}
-	switch {
-	case page.HasMore:
-	case ordered.lastKey != nil && !hasReachedEnd:
-		scan.query.After = ordered.lastKey
-	default:
+	if scan.query.After = lastKey; lastKey == nil {
 		scan.shard = scan.endShard
 	}
-	growth := min(maxDuration.Seconds()/time.Since(start).Seconds(), maxMergedGrowth)
-	scan.mergedLimit = min(max(int(growth*float64(limits.itemCount)), scan.query.Limit), maxMergedItemCount)
 	return nil
+}
+
+// readKeys returns a page that may have placeholders. Without HasMore, it has all keys up to s.lastKey.
+func (s *orderedScan) readKeys(ctx context.Context, limits command.PageLimits) (command.Page, error) {
+	page, err := s.readCursorTag(ctx, limits)
+	if err != nil || page.HasMore {
+		return page, err
+	}
+	shards := make([]base.ShardID, s.client.GetShardCount())
+	for index := range shards {
+		shards[index] = base.ShardID(index)
+	}
+	if limits.ItemCount > MaxScanLimit || limits.Size > command.MaxPageSize {
+		if s.lastKey, err = s.estimateLastKey(ctx, shards, limits); err != nil {
+			return command.Page{}, err
+		}
+	}
+	return s.mergeReads(ctx, s.planFirstReads(shards, limits), limits)
+}
+
+// readCursorTag reads the keys that follow the cursor and equal it up to the end of its {tag}. Those are in one shard, and no
+// other key sorts between them. If they make a page by themselves, it has HasMore.
+func (s *orderedScan) readCursorTag(ctx context.Context, limits command.PageLimits) (command.Page, error) {
+	after := s.query.After
+	tag, found := topology.FindTag(after)
+	braceIndex := bytes.IndexByte(after, '{') + 1 + len(tag)
+	if !found || braceIndex == len(after)-1 {
+		return command.Page{}, nil
+	}
+	tagScan := *s
+	tagScan.lastKey = slices.Concat(after[:braceIndex], []byte{'}' + 1})
+	source := router.ShardGroup{Shards: []base.ShardID{base.ShardID(s.client.ComputeShard(after))}}
+	page, err := tagScan.mergeReads(ctx, []groupRead{{Source: source, After: after, Limit: limits.ItemCount, MaxSize: limits.Size}}, limits)
+	page.HasMore = page.HasMore || len(page.Items) >= s.query.Limit
+	return page, err
 }
 
 // estimateLastKey returns a key up to which shards hold about targetFillPercent of limits, or nil if all their keys may
 // fit. With that bound, a shard reads no key that the merge then drops. Keys are hashed, so a sample of the shards
 // reaches its share of limits at about the same key. A bad estimate costs only time.
-func (s *orderedScan) estimateLastKey(ctx context.Context, shards []base.ShardID, limits pageLimits) ([]byte, error) {
+func (s *orderedScan) estimateLastKey(ctx context.Context, shards []base.ShardID, limits command.PageLimits) ([]byte, error) {
 	sampleCount := max(len(shards)/sampleDivisor, 1)
 	scaleLimit := func(limit int) int { return max(limit/100*targetFillPercent*sampleCount/len(shards), 1) }
 	// The sample moves with the cursor, so that a shard with one large {tag} does not shorten every page.
 	first := int(xxhash.Sum64(s.query.After) % uint64(len(shards)-sampleCount+1))
-	sampleLimits := pageLimits{scaleLimit(limits.itemCount), scaleLimit(limits.size)}
-	page, err := s.mergeShards(ctx, shards[first:first+sampleCount], sampleLimits)
+	sampleLimits := command.PageLimits{ItemCount: scaleLimit(limits.ItemCount), Size: scaleLimit(limits.Size)}
+	page, err := s.mergeReads(ctx, s.planFirstReads(shards[first:first+sampleCount], sampleLimits), sampleLimits)
 	if err != nil || !page.HasMore {
 		return nil, err
 	}
 	return page.Items[len(page.Items)-1].Key, nil
 }
 
-func (s *orderedScan) mergeShards(ctx context.Context, shards []base.ShardID, limits pageLimits) (command.Page, error) {
-	// The share of each chunk fits into one response. A second request would visit its shards again.
-	chunkSize := max(len(shards)*command.MaxPageSize/limits.size, 1)
-	var reads []groupRead
+// planFirstReads divides the shards of each node so that the share of each group fits into one response. A second request
+// would visit its shards again.
+func (s *orderedScan) planFirstReads(shards []base.ShardID, limits command.PageLimits) (reads []groupRead) {
+	shardCount := len(shards) * targetFillPercent / 100
+	chunkSize := min(shardCount*maxResponseLimits.Size/limits.Size, shardCount*maxResponseLimits.ItemCount/limits.ItemCount)
 	for _, read := range s.planReads(groupRead{After: s.query.After}, shards) {
-		for read.Source.Shards = range slices.Chunk(read.Source.Shards, chunkSize) {
+		for read.Source.Shards = range slices.Chunk(read.Source.Shards, max(chunkSize, 1)) {
+			read.Limit = min(2*limits.ItemCount*len(read.Source.Shards)/len(shards)+shareMarginItemCount, limits.ItemCount)
+			read.MaxSize = min(2*limits.Size*len(read.Source.Shards)/len(shards)+shareMarginSize, limits.Size)
 			reads = append(reads, read)
 		}
 	}
-	for index := range reads {
-		// Any one node can fill a page of Scan, which therefore needs no second request.
-		share := limits.itemCount * len(reads[index].Source.Shards) / len(shards)
-		reads[index].Limit = min(share+MaxScanLimit, limits.itemCount)
-	}
-	page, err := scanmerge.ReadPage(ctx, reads, scanmerge.Options[router.ShardGroup]{
-		Limit: limits.itemCount, MaxSize: limits.size,
+	return reads
+}
+
+func (s *orderedScan) mergeReads(ctx context.Context, reads []groupRead, limits command.PageLimits) (command.Page, error) {
+	return s.finishMerge(scanmerge.ReadPage(ctx, reads, scanmerge.Options[router.ShardGroup]{
+		Limit: limits.ItemCount, MaxSize: limits.Size, SoftDeadline: s.softDeadline,
 		InitialWindow: maxScanWindow, MaxWindow: maxScanWindow, StartReads: s.startReads,
-	})
-	if err == nil {
-		return page, nil
-	}
-	for _, call := range s.calls { // The other nodes would still read their shards, at the expense of other scans.
+	}))
+}
+
+// finishMerge takes the results of scanmerge.ReadPage.
+func (s *orderedScan) finishMerge(page command.Page, err error) (command.Page, error) {
+	for _, call := range s.calls { // A node would still read its shards, at the expense of other scans.
 		call.Cancel(context.Canceled)
 	}
-	if GetCode(err) == "" {
+	if s.calls = nil; err != nil && GetCode(err) == "" {
 		return page, wrapError(err)
 	}
 	return page, err
@@ -160,28 +193,38 @@ func (s *orderedScan) mergeShards(ctx context.Context, shards []base.ShardID, li
 
 // planReads returns the reads that replace failed for shards.
 func (s *orderedScan) planReads(failed groupRead, shards []base.ShardID) (reads []groupRead) {
-	for _, group := range s.client.router.GroupShards(shards, s.query.Snapshot != nil, failed.Source.TriedNodes) {
-		reads = append(reads, groupRead{Source: group, After: failed.After, Limit: failed.Limit})
+	for _, failed.Source = range s.client.router.GroupShards(shards, s.query.Snapshot != nil, failed.Source.TriedNodes) {
+		reads = append(reads, failed)
 	}
 	return reads
 }
 
 func (s *orderedScan) startReads(reads []groupRead, lastKey []byte, results chan<- groupResult) {
-	if lastKey == nil {
-		lastKey = s.lastKey
-	}
 	for _, read := range reads {
-		query, scope := s.query, command.ScanScope{First: s.query.GetScope().First, Last: lastKey}
-		query.Scope, query.After, query.Limit = &scope, read.After, min(read.Limit, command.MaxPageItemCount)
+		query, scope := s.query, s.query.GetScope()
+		if lastKey != nil {
+			scope.Last = lastKey
+		} else if s.lastKey != nil {
+			scope.Last = s.lastKey
+		}
+		query.Scope, query.After, query.Limit = &scope, read.After, min(read.Limit, maxResponseLimits.ItemCount)
 		if read.Source.Node != 0 {
-			scope.Shards, query.Limit = read.Source.Shards, min(read.Limit, command.MaxNodePageItemCount)
+			scope.Shards = read.Source.Shards
+		}
+		if s.isExtended {
+			scope.MaxSize, scope.AllowsPlaceholders = min(read.MaxSize, maxResponseLimits.Size), true
+		} else if read.Source.Node == 0 {
+			query.Limit = min(query.Limit, command.MaxPageItemCount)
 		}
 		call := &groupCall{scan: s, read: read, results: results}
 		call.Handler, call.Node = call, read.Source.Node
-		call.Request = s.client.makeScanRequest(read.Source.Shards[0], query)
-		s.calls = append(s.calls, call)
-		s.client.submitCall(&call.Call, cmp.Or(time.Until(s.deadline), -1))
+		s.submitQuery(&call.Call, read.Source.Shards[0], query)
 	}
+}
+
+func (s *orderedScan) submitQuery(call *router.Call, shard base.ShardID, query command.Query) {
+	call.Request, s.calls = s.client.makeScanRequest(shard, query), append(s.calls, call)
+	s.client.submitCall(call, cmp.Or(time.Until(s.deadline), -1))
 }
 
 type groupCall struct {
@@ -205,8 +248,28 @@ func (c *groupCall) Finish(outcome router.Outcome) {
 		result.Retries = c.scan.planReads(c.read, page.RefusedShards)
 		result.Source.Shards = subtractShards(c.read.Source.Shards, page.RefusedShards)
 		result.HasMore = result.HasMore && len(result.Source.Shards) > 0 // Otherwise the retries cover every shard.
+		if result.HasMore && len(result.Source.Shards) > 1 {
+			result.Parts = c.scan.client.separateDominantShard(result.Source, result.Items)
+		}
 	}
 	c.results <- result
+}
+
+// separateDominantShard divides group if most of items are in the shard of the last one, and otherwise returns nil. The other
+// shards would be visited again for each response, and their keys dropped.
+func (c *Client) separateDominantShard(group router.ShardGroup, items []command.Item) []router.ShardGroup {
+	shard, itemCount := c.ComputeShard(items[len(items)-1].Key), 0
+	for index := range items {
+		if c.ComputeShard(items[index].Key) == shard {
+			itemCount++
+		}
+	}
+	if itemCount <= max(len(items)/2, 1) {
+		return nil
+	}
+	dominant := []base.ShardID{base.ShardID(shard)}
+	group.Shards = subtractShards(group.Shards, dominant)
+	return []router.ShardGroup{{Shards: dominant}, group}
 }
 
 // subtractShards sorts removed, and does not modify shards.

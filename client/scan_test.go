@@ -8,16 +8,30 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
-// spreadLeaders makes each of three nodes lead a third of the shards. A change of the result moves every leader.
+func startScanCluster(t *testing.T, clusterVersion version.Version, options client.Options) (*servertest.Cluster, *client.Client) {
+	t.Parallel()
+	cluster := servertest.Start(t)
+	for _, node := range cluster.Nodes {
+		changed := *node.Topology.Load()
+		changed.ClusterVersion = clusterVersion
+		node.Topology.Store(&changed)
+	}
+	return cluster, cluster.Connect(options)
+}
+
+// spreadLeaders makes each of three nodes lead a third of the shards. A change of the result moves every leader. Scans that allow
+// it receive placeholders.
 func spreadLeaders(cluster *servertest.Cluster) *atomic.Uint32 {
 	offset := &atomic.Uint32{}
 	for _, node := range cluster.Nodes {
@@ -25,14 +39,33 @@ func spreadLeaders(cluster *servertest.Cluster) *atomic.Uint32 {
 			if leader := base.NodeID(1 + (uint32(request.Shard)+offset.Load())%3); leader != node.ID {
 				return &command.Response{Code: command.CodeNotLeader, Leader: leader}
 			}
-			return execute()
+			response := execute()
+			if request.Query.GetScope().AllowsPlaceholders {
+				addPlaceholders(&response.Page)
+			}
+			return response
 		})
 	}
 	return offset
 }
 
+// addPlaceholders replaces some items, and precedes others with the placeholder of an absent key.
+func addPlaceholders(page *command.Page) {
+	var items []command.Item
+	for index, item := range page.Items {
+		switch hash := xxhash.Sum64(item.Key) % 64; {
+		case hash < 4:
+			item = command.MakePlaceholder(item.Key, len(item.Value))
+		case hash < 8 && index > 0:
+			items = append(items, command.MakePlaceholder(slices.Concat(page.Items[index-1].Key, []byte{0}), 0))
+		}
+		items = append(items, item)
+	}
+	page.Items = items
+}
+
 func TestScanFailsWithoutOneShard(t *testing.T) {
-	cluster, connected := startCluster(t, client.Options{Timeout: 300 * time.Millisecond})
+	cluster, connected := startScanCluster(t, version.Latest, client.Options{Timeout: 300 * time.Millisecond})
 	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
 		if request.Shard == 9 {
 			return &command.Response{Code: command.CodeNoMajority}
@@ -45,7 +78,7 @@ func TestScanFailsWithoutOneShard(t *testing.T) {
 
 func TestFullScanReadsEachKeyFewTimes(t *testing.T) {
 	const keyCount = 40_000
-	cluster, connected := startCluster(t, client.Options{})
+	cluster, connected := startScanCluster(t, version.Latest, client.Options{})
 	for tag := range 200 {
 		transaction := &client.Transaction{}
 		for index := range keyCount / 400 { // One half of the keys alternates between shards, and the other has runs.
@@ -75,7 +108,7 @@ func TestFullScanReadsEachKeyFewTimes(t *testing.T) {
 }
 
 func TestScanReturnsEachKeyOnce(t *testing.T) {
-	cluster, connected := startCluster(t, client.Options{})
+	cluster, connected := startScanCluster(t, version.Latest, client.Options{})
 	var keys []string
 	var operations []client.Operation
 	for index := range 300 {
@@ -90,29 +123,36 @@ func TestScanReturnsEachKeyOnce(t *testing.T) {
 		prefix := rapid.SampledFrom([]string{"", "a/", "a/{t", "a/{t}", "a/{t}/1", "b{2}", "missing"}).Draw(t, "prefix")
 		options := client.ScanOptions{Prefix: []byte(prefix), Limit: rapid.IntRange(5, 400).Draw(t, "limit")}
 		options.Start = []byte(rapid.SampledFrom([]string{"", "a", "a/150", "a/{t}/150", "b{2}", "c"}).Draw(t, "start"))
+		options.End = []byte(rapid.SampledFrom([]string{"", "", "a/210", "a/{t}/2", "b{5"}).Draw(t, "end"))
 		options.Unordered = rapid.Bool().Draw(t, "unordered")
 		actual := []string{}
 		for more := true; more; more = options.Cursor != nil {
 			leaderOffset.Store(rapid.Uint32Range(0, 1).Draw(t, "leaderOffset"))
-			page, err := connected.Scan(t.Context(), options)
-			require.NoError(t, err)
-			require.LessOrEqual(t, len(page.Items), options.Limit)
-			for _, item := range page.Items {
-				require.Equal(t, item.Key, item.Value)
-				actual = append(actual, string(item.Key))
+			pageIndex, pageCount := 0, rapid.IntRange(1, 3).Draw(t, "pageCount")
+			for page, err := range connected.ScanPages(t.Context(), options) {
+				require.NoError(t, err)
+				require.True(t, pageIndex > 0 || len(page.Items) <= options.Limit)
+				for _, item := range page.Items {
+					require.Equal(t, item.Key, item.Value)
+					actual = append(actual, string(item.Key))
+				}
+				if options.Cursor, pageIndex = page.Cursor, pageIndex+1; pageIndex == pageCount {
+					break
+				}
 			}
-			options.Cursor = page.Cursor
 		}
 		if options.Unordered && !strings.Contains(prefix, "}") {
 			slices.Sort(actual)
 		}
-		isSkipped := func(key string) bool { return !strings.HasPrefix(key, prefix) || key < string(options.Start) }
+		isSkipped := func(key string) bool {
+			return !strings.HasPrefix(key, prefix) || key < string(options.Start) || len(options.End) > 0 && key >= string(options.End)
+		}
 		require.Equal(t, slices.DeleteFunc(slices.Clone(keys), isSkipped), actual)
 	})
 }
 
 func TestLargeResultsAreBounded(t *testing.T) {
-	_, connected := startCluster(t, client.Options{})
+	_, connected := startScanCluster(t, version.Latest, client.Options{})
 	var gets []client.Operation
 	for index := range 40 {
 		gets = append(gets, client.Operation{GetKey: fmt.Append(nil, "large/", index%5)})
@@ -144,7 +184,7 @@ func TestLargeResultsAreBounded(t *testing.T) {
 }
 
 func TestGrowingPagesReturnEachKeyOnceAndTheirCursorsResume(t *testing.T) {
-	cluster, connected := startCluster(t, client.Options{})
+	cluster, connected := startScanCluster(t, version.Latest, client.Options{})
 	var keys []string
 	for tag := range 100 {
 		transaction := &client.Transaction{}
@@ -170,7 +210,7 @@ func TestGrowingPagesReturnEachKeyOnceAndTheirCursorsResume(t *testing.T) {
 			}
 			leaderOffset.Store(1 - leaderOffset.Load())
 			if len(remaining) > 0 {
-				options.Cursor, options.Limit = page.Cursor, 1
+				options.Cursor, options.Limit = page.Cursor, 2 // One may be the placeholder of an absent key.
 				resumed, err := connected.Scan(t.Context(), options)
 				require.NoError(t, err)
 				require.Equal(t, remaining[0], string(resumed.Items[0].Key))

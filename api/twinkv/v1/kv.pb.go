@@ -2135,6 +2135,8 @@ type ShardMap struct {
 	PrimarySite uint32 `protobuf:"varint,7,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
 	// Set if the node is fenced or not admitted, so that it may have missed a promotion.
 	MayBeOutdated bool `protobuf:"varint,8,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
+	// It is set together with nodes and layouts. A node of a release before cluster version 6 sends zero.
+	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// As in WriteResponse.
 	RecoveryToken uint64 `protobuf:"varint,20,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2225,6 +2227,13 @@ func (x *ShardMap) GetMayBeOutdated() bool {
 		return x.MayBeOutdated
 	}
 	return false
+}
+
+func (x *ShardMap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 func (x *ShardMap) GetRecoveryToken() uint64 {
@@ -2491,7 +2500,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xcb\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf4\x02\n" +
 	"\bShardMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2503,7 +2512,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x17.twinkv.v1.ShardMapNodeR\x05nodes\x12\x18\n" +
 	"\alayouts\x18\x06 \x03(\rR\alayouts\x12!\n" +
 	"\fprimary_site\x18\a \x01(\rR\vprimarySite\x12&\n" +
-	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\x12%\n" +
+	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\x12'\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0erecovery_token\x18\x14 \x01(\x04R\rrecoveryToken\"\x90\x01\n" +
 	"\fShardMapNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

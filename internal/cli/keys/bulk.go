@@ -101,7 +101,7 @@ func exportKeys(ctx context.Context, command *cobra.Command, view *client.Client
 				break // The retry timeout starts again.
 			}
 			if err == nil {
-				err = writeItemLines(output, page.Items)
+				err = printChunks(page.Items, func(items []client.Item) error { return writeItemLines(output, items) })
 			}
 			if err != nil {
 				return retry.IsTransient(err), err

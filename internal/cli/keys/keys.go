@@ -43,6 +43,9 @@ type clientSession struct {
 // command with large values collects four times before it exits.
 const clientGCPercent = 800
 
+// scanGCPercent applies to the commands that hold pages of 32 MiB.
+const scanGCPercent = 100
+
 // newClientSession adds --timeout to command.
 func newClientSession(globals *cmdutil.Globals, command *cobra.Command) *clientSession {
 	session := &clientSession{Globals: globals, command: command}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -94,9 +95,10 @@ func newGetCommand(globals *cmdutil.Globals) *cobra.Command {
 	return command
 }
 
-// addScanFlags adds the flags that scan and export share.
+// addScanFlags adds the flags that scan and export share, and replaces the GC percent of newClientSession.
 func addScanFlags(command *cobra.Command) *client.ScanOptions {
 	options := &client.ScanOptions{}
+	command.PreRun = func(*cobra.Command, []string) { debug.SetGCPercent(scanGCPercent) }
 	command.Flags().Var((*keyFlag)(&options.Start), "start", "skip the keys below this one")
 	command.Flags().Var((*keyFlag)(&options.End), "end", "skip this key and those above it")
 	command.Flags().BoolVar(&options.Unordered, "unordered", false, "read shard by shard, which is cheaper for many keys")
@@ -146,6 +148,20 @@ func newScanCommand(globals *cmdutil.Globals) *cobra.Command {
 	return command
 }
 
+// printChunks passes items to printItems in parts of at most 1 MiB and one item, which bounds their text. It calls it at least once.
+func printChunks(items []client.Item, printItems func([]client.Item) error) error {
+	for {
+		count := 0
+		for size := 0; count < len(items) && size < 1<<20; count++ {
+			size += len(items[count].Key) + len(items[count].Value)
+		}
+		if err := printItems(items[:count]); err != nil || count == len(items) {
+			return err
+		}
+		items = items[count:]
+	}
+}
+
 // scanPrinter prints a scan page by page, so that its size is not limited by memory. Its JSON is one
 // jsonapi.ScanPage.
 type scanPrinter struct {
@@ -158,7 +174,7 @@ type scanPrinter struct {
 func (p *scanPrinter) printAllKeys(ctx context.Context, view *client.Client, options client.ScanOptions) error {
 	for page, err := range view.ScanPages(ctx, options) {
 		if err == nil {
-			err = p.printItems(page.Items)
+			err = printChunks(page.Items, p.printItems)
 		}
 		if err != nil {
 			return err

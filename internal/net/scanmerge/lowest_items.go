@@ -15,6 +15,8 @@ type lowestItems struct {
 	// items are sorted and within the limits only after truncateItems. size counts their keys and values.
 	items []command.Item
 	size  int
+	// firstKey is the lowest key of items.
+	firstKey []byte
 	// lastKey is nil until a limit is reached, and never rises. No key up to it has been dropped.
 	lastKey []byte
 	// mayHaveMore is set once a key above lastKey has been dropped, or may have been left unread.
@@ -25,8 +27,15 @@ func (l *lowestItems) needsKeysAfter(key []byte) bool {
 	return l.lastKey == nil || bytes.Compare(key, l.lastKey) < 0
 }
 
+func (l *lowestItems) hasKeyUpTo(key []byte) bool {
+	return len(l.items) > 0 && bytes.Compare(l.firstKey, key) <= 0
+}
+
 // addItems takes items in key order.
 func (l *lowestItems) addItems(items []command.Item) {
+	if len(items) > 0 && !l.hasKeyUpTo(items[0].Key) {
+		l.firstKey = items[0].Key
+	}
 	for _, item := range items {
 		if !l.needsKeysAfter(item.Key) {
 			l.mayHaveMore = true
@@ -36,7 +45,7 @@ func (l *lowestItems) addItems(items []command.Item) {
 			l.items = slices.Grow(l.items, len(l.items)+1) // append would grow a large slice by only a quarter.
 		}
 		l.items = append(l.items, item)
-		l.size += len(item.Key) + len(item.Value)
+		l.size += item.GetSize()
 		if len(l.items) >= 2*l.limit || l.size >= 2*l.maxSize {
 			l.truncateItems()
 		}
@@ -48,7 +57,7 @@ func (l *lowestItems) truncateItems() {
 	l.items = sortDistinctItems(l.items)
 	l.size = 0
 	for index, item := range l.items {
-		l.size += len(item.Key) + len(item.Value)
+		l.size += item.GetSize()
 		if index+1 == l.limit || l.size >= l.maxSize {
 			l.mayHaveMore = l.mayHaveMore || index+1 < len(l.items)
 			l.items, l.lastKey = slices.Delete(l.items, index+1, len(l.items)), item.Key

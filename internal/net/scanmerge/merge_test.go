@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -37,10 +39,13 @@ func TestPageHasTheLowestKeys(t *testing.T) {
 				}
 			},
 		}
+		if rapid.Bool().Draw(t, "isLate") {
+			options.SoftDeadline = time.Unix(1, 0)
+		}
 		var expected command.Page
 		size, isFull := 0, false
 		for index := range rapid.IntRange(0, 200).Draw(t, "keyCount") {
-			item := command.Item{Key: fmt.Appendf(nil, "%03d", index), Value: make([]byte, rapid.IntRange(0, 50).Draw(t, "size"))}
+			item := command.Item{Key: fmt.Appendf(nil, "%03d", index), Value: make([]byte, rapid.IntRange(0, 50).Draw(t, "size")), Version: 1}
 			source := rapid.IntRange(0, len(sources)-1).Draw(t, "source")
 			sources[source] = append(sources[source], item)
 			expected.HasMore = isFull
@@ -55,6 +60,10 @@ func TestPageHasTheLowestKeys(t *testing.T) {
 		}
 		actual, err := ReadPage(t.Context(), reads, options)
 		require.NoError(t, err)
+		if !options.SoftDeadline.IsZero() && actual.HasMore && len(actual.Items) < len(expected.Items) {
+			require.NotEmpty(t, actual.Items)
+			expected = command.Page{Items: expected.Items[:len(actual.Items)], HasMore: true}
+		}
 		expected.HasMore = expected.HasMore || isFull && actual.HasMore // A full last page may have either value.
 		require.Equal(t, expected, actual)
 	})
@@ -73,14 +82,14 @@ func TestLargeValuesOfMostSourcesAreNotRead(t *testing.T) {
 			for _, read := range reads {
 				result := Result[int]{Read: read}
 				if key := fmt.Appendf(nil, "%04d", read.Source); lastKey == nil || string(key) <= string(lastKey) {
-					result.Items, readValueCount = []command.Item{{Key: key, Value: value}}, readValueCount+1
+					result.Items, readValueCount = []command.Item{{Key: key, Value: value, Version: 1}}, readValueCount+1
 				}
 				results <- result
 			}
 		},
 	})
 	require.NoError(t, err)
-	require.Equal(t, []command.Item{{Key: []byte("0000"), Value: value}}, page.Items)
+	require.Equal(t, []command.Item{{Key: []byte("0000"), Value: value, Version: 1}}, page.Items)
 	require.Less(t, readValueCount, 40)
 }
 
@@ -108,4 +117,22 @@ func TestFailureReturnsNoItems(t *testing.T) {
 	})
 	require.ErrorIs(t, err, failure)
 	require.Empty(t, page.Items)
+}
+
+func TestSoftDeadlineEndsPageBeforeUnfinishedRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		items, start := []command.Item{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("d")}}, time.Now()
+		page, err := ReadPage(t.Context(), []Read[int]{{Source: 0}, {Source: 1}}, Options[int]{
+			Limit: 10, MaxSize: 10, InitialWindow: 2, MaxWindow: 2, SoftDeadline: start.Add(time.Second),
+			StartReads: func(reads []Read[int], _ []byte, results chan<- Result[int]) {
+				if reads[0].After == nil { // The continuation of source 0, which may have "c", has no result.
+					results <- Result[int]{Read: reads[0], Items: items[:2], HasMore: true}
+					results <- Result[int]{Read: reads[1], Items: items[2:]}
+				}
+			},
+		})
+		require.NoError(t, err)
+		require.Equal(t, command.Page{Items: items[:2], HasMore: true}, page)
+		require.Equal(t, time.Second, time.Since(start))
+	})
 }

@@ -8,11 +8,12 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 )
 
-// AddPlacement fills the primary site, nodes and layouts of message.
+// AddPlacement fills the cluster version, primary site, nodes and layouts of message.
 func AddPlacement(message *twinkvv1.ShardMap, source *topology.Topology) {
-	message.PrimarySite = uint32(source.PrimarySite)
+	message.PrimarySite, message.ClusterVersion = uint32(source.PrimarySite), uint32(source.ClusterVersion)
 	for _, node := range source.Nodes {
 		if node.Role == topology.RoleStorage && node.State != topology.NodeRemoved {
 			message.Nodes = append(message.Nodes, &twinkvv1.ShardMapNode{
@@ -36,11 +37,12 @@ func DecodeTopology(message *twinkvv1.ShardMap) (*topology.Topology, error) {
 			message.Generation, len(message.Layouts), topology.SlotCount)
 	}
 	result := &topology.Topology{
-		ClusterID:   base.ClusterID(message.ClusterId),
-		Generation:  base.Generation(message.Generation),
-		Version:     message.Version,
-		PrimarySite: base.SiteID(message.PrimarySite),
-		Layouts:     make([]topology.Layout, len(message.Layouts)/topology.SlotCount),
+		ClusterID:      base.ClusterID(message.ClusterId),
+		Generation:     base.Generation(message.Generation),
+		Version:        message.Version,
+		PrimarySite:    base.SiteID(message.PrimarySite),
+		ClusterVersion: version.Version(message.ClusterVersion),
+		Layouts:        make([]topology.Layout, len(message.Layouts)/topology.SlotCount),
 	}
 	var previousID uint32
 	for _, node := range message.Nodes {

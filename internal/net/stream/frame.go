@@ -45,8 +45,12 @@ const (
 	kindRecoveryToken
 )
 
-// scopedScanKind replaces command.QueryScan in a query that has a scope.
-const scopedScanKind = 0x80 | command.QueryScan
+const (
+	// scopedScanKind replaces command.QueryScan in a query that has a scope.
+	scopedScanKind = 0x80 | command.QueryScan
+	// extendedScanKind replaces scopedScanKind if the scope has a field of cluster version 6.
+	extendedScanKind = 0xC0 | command.QueryScan
+)
 
 // expiryTagBit asks a server of cluster version 4 for the expiry times of items. Every server returns a tag
 // unchanged, so old and new programs need no negotiation.
@@ -139,8 +143,7 @@ func appendRequest(buffer []byte, request *command.Request) []byte {
 		buffer = append(appendWriteOptions(buffer, request), request.Command...)
 	} else {
 		if scope := request.Query.Scope; scope != nil {
-			buffer = codec.AppendBytes(codec.AppendBytes(append(buffer, byte(scopedScanKind)), scope.First), scope.Last)
-			buffer = appendShards(buffer, scope.Shards)
+			buffer = appendScanScope(buffer, scope)
 		} else {
 			buffer = append(buffer, byte(request.Query.Kind))
 		}
@@ -214,9 +217,8 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 	} else {
 		query := &request.Query
 		query.Kind = command.QueryKind(reader.ReadUint8())
-		if query.Kind == scopedScanKind {
-			query.Kind = command.QueryScan
-			query.Scope = &command.ScanScope{First: reader.ReadBytes(), Last: reader.ReadBytes(), Shards: readShards(&reader)}
+		if query.Kind == scopedScanKind || query.Kind == extendedScanKind {
+			query.Kind, query.Scope = command.QueryScan, readScanScope(&reader, query.Kind)
 		}
 		query.Limit = int(reader.ReadBounded(math.MaxInt32))
 		query.Key, query.After = reader.ReadBytes(), reader.ReadBytes()
@@ -228,6 +230,27 @@ func decodeRequest(header frameHeader, payload []byte) (command.Request, error) 
 		}
 	}
 	return request, reader.Finish()
+}
+
+// appendScanScope also appends the kind of the query.
+func appendScanScope(buffer []byte, scope *command.ScanScope) []byte {
+	kind := scopedScanKind
+	if scope.MaxSize > 0 || scope.AllowsPlaceholders {
+		kind = extendedScanKind
+	}
+	buffer = appendShards(codec.AppendBytes(codec.AppendBytes(append(buffer, byte(kind)), scope.First), scope.Last), scope.Shards)
+	if kind == extendedScanKind {
+		buffer = codec.AppendBool(codec.AppendUvarint(buffer, scope.MaxSize), scope.AllowsPlaceholders)
+	}
+	return buffer
+}
+
+func readScanScope(reader *codec.Reader, kind command.QueryKind) *command.ScanScope {
+	scope := &command.ScanScope{First: reader.ReadBytes(), Last: reader.ReadBytes(), Shards: readShards(reader)}
+	if kind == extendedScanKind {
+		scope.MaxSize, scope.AllowsPlaceholders = int(reader.ReadBounded(math.MaxInt32)), reader.ReadBool()
+	}
+	return scope
 }
 
 func appendShards(buffer []byte, shards []base.ShardID) []byte {

@@ -33,6 +33,8 @@ func TestRequestRoundTrip(t *testing.T) {
 			if rapid.Bool().Draw(t, "hasScope") {
 				shards := rapid.SliceOfN(rapid.Make[base.ShardID](), 1, 9).Draw(t, "shards")
 				expected.Query.Scope = &command.ScanScope{First: data.Draw(t, "first"), Last: data.Draw(t, "last"), Shards: shards}
+				expected.Query.Scope.MaxSize = rapid.IntRange(0, command.MaxNodePageSize).Draw(t, "maxSize")
+				expected.Query.Scope.AllowsPlaceholders = rapid.Bool().Draw(t, "allowsPlaceholders")
 			}
 		}
 		frame := appendRequest([]byte("earlier"), &expected)[len("earlier"):]

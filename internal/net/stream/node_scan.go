@@ -59,7 +59,7 @@ func (s *nodeScan) mergeShards(ctx context.Context) *command.Response {
 		reads[index] = scanmerge.Read[base.ShardID]{Source: shard, After: query.After, Limit: shardLimit}
 	}
 	page, err := scanmerge.ReadPage(ctx, reads, scanmerge.Options[base.ShardID]{
-		Limit: query.Limit, MaxSize: min(command.ComputePageSize(query.Limit), command.MaxNodePageSize),
+		Limit: query.Limit, MaxSize: s.getMaxSize(),
 		InitialWindow: initialScanWindow, MaxWindow: maxScanWindow, StartReads: s.startReads,
 	})
 	switch {
@@ -70,25 +70,36 @@ func (s *nodeScan) mergeShards(ctx context.Context) *command.Response {
 	case s.response.Generation == 0: // Every shard has refused.
 		return &command.Response{Code: command.CodeNotLeader}
 	}
+	// Only the last item can exceed the limit by itself. Most nodes' last items are beyond the end of the client's page.
+	if index := len(page.Items) - 1; query.Scope.AllowsPlaceholders && index >= 0 && page.Items[index].GetSize() > s.getMaxSize() {
+		item := &page.Items[index]
+		*item = command.MakePlaceholder(item.Key, item.GetSize()-len(item.Key))
+	}
 	s.response.Page.Items, s.response.Page.HasMore = page.Items, page.HasMore
 	s.response.BothSites = s.request.RequireBothSites && s.response.Deferral == nil
 	return &s.response
 }
 
+func (s *nodeScan) getMaxSize() int {
+	query := &s.request.Query
+	return cmp.Or(query.Scope.MaxSize, min(command.ComputePageSize(query.Limit), command.MaxNodePageSize))
+}
+
 func (s *nodeScan) startReads(
 	reads []scanmerge.Read[base.ShardID], lastKey []byte, results chan<- scanmerge.Result[base.ShardID],
 ) {
-	if lastKey == nil {
-		lastKey = s.request.Query.Scope.Last
+	template, scope := s.request, *s.request.Query.Scope
+	scope.Shards, scope.MaxSize = nil, min(s.getMaxSize(), command.MaxPageSize)
+	if lastKey != nil {
+		scope.Last = lastKey
 	}
-	template := s.request
-	template.Query.Scope = &command.ScanScope{First: s.request.Query.Scope.First, Last: lastKey}
+	template.Query.Scope = &scope
 	template.Timeout = max(time.Until(s.deadline), time.Millisecond)
 	template.Responder = &shardReads{scan: s, reads: reads, results: results}
 	requests := make([]command.Request, len(reads))
 	for index, read := range reads {
 		template.Tag, template.Shard = uint64(index), read.Source
-		template.Query.After, template.Query.Limit = read.After, min(read.Limit, command.MaxPageItemCount)
+		template.Query.After, template.Query.Limit = read.After, read.Limit
 		requests[index] = template
 	}
 	s.backend.SubmitRequests(requests)

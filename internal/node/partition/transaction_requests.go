@@ -180,6 +180,7 @@ func (e *lockedExpiration) Fail()             {}
 type delayedRead struct{ *pendingRead }
 
 func (read delayedRead) GetQuery() *command.Query         { return &read.query }
+func (read delayedRead) GetPage() *command.Page           { return &read.page }
 func (read delayedRead) GetTicket() *txparticipant.Ticket { return &read.ticket }
 func (read delayedRead) CheckExpiry() bool                { return read.checkExpiry() }
 

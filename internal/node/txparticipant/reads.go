@@ -14,14 +14,18 @@ import (
 // An attempt may be acknowledged as soon as its votes are sent, so a read must not miss an intent with a sent vote. That
 // includes an intent which arrives during the lookup, because the lookup may see a later transaction. A hot key always has such
 // intents. Its reads therefore share a hold, which withholds new votes until the earlier intents have ended.
+// A scan depends only on the keys that its page covers, which its lookup determines; see scans.go.
 
 // initialHoldTimeout is below the timeout after which a coordinator aborts an attempt that lacks a vote.
 const initialHoldTimeout = 50 * time.Millisecond
 
 // Read is a linearizable get or scan whose lookup could start.
 type Read interface {
+	// GetQuery returns the query, whose Limit Shard.FinishLookup may lower.
 	GetQuery() *command.Query
 	GetTicket() *Ticket
+	// GetPage returns the result of the last lookup, which Shard.FinishLookup may change.
+	GetPage() *command.Page
 	// CheckExpiry fails the read if its deadline or its leadership has passed, and reports whether it has ended.
 	CheckExpiry() bool
 	// StartLookup leads to Shard.FinishLookup, unless the read ends.
@@ -33,6 +37,8 @@ type Ticket struct {
 	// hold has started the lookup. If it is nil, voteCount is that of the Shard at the start.
 	hold      *hold
 	voteCount uint64
+	// scanWriters is set during the lookup of a scan.
+	scanWriters *scanWriters
 }
 
 type readState struct {
@@ -44,11 +50,15 @@ type readState struct {
 	withheld        []*request
 	withheldIntents map[*transaction.Intent]bool
 	voteCount       uint64
+	// nextVote is the empty end of the list of votes. It is nil before the first scan.
+	nextVote *voteLink
 }
 
-// scope is the key of a get, the prefix of a scan, or the items of the work list.
+// scope is the key of a get, a range of the prefix of a scan, or the items of the work list.
 type scope struct {
-	key                  string
+	key string
+	// first and last, unless empty, are inclusive bounds.
+	first, last          string
 	isPrefix, isWorkList bool
 }
 
@@ -93,14 +103,20 @@ func makeScopeWithoutKey(query *command.Query) scope {
 	return scope{isPrefix: query.Kind != command.QueryGet, isWorkList: query.Kind == command.QueryWorkList}
 }
 
+func (c *scope) containsKey(key []byte) bool {
+	if !c.isPrefix {
+		return string(key) == c.key
+	}
+	hasPrefix := len(key) >= len(c.key) && string(key[:len(c.key)]) == c.key
+	return hasPrefix && string(key) >= c.first && (c.last == "" || string(key) <= c.last)
+}
+
 // isWrittenBy reports whether intent writes a key of the hold's scope.
 func (h *hold) isWrittenBy(intent *transaction.Intent) bool {
 	if h.isWorkList {
 		return len(intent.Reapplication) > 0
 	}
-	return slices.ContainsFunc(intent.Locks, func(lock transaction.Lock) bool {
-		return lock.IsWritten && (h.isPrefix || len(lock.Key) == len(h.keyBytes)) && bytes.HasPrefix(lock.Key, h.keyBytes)
-	})
+	return slices.ContainsFunc(intent.Locks, func(lock transaction.Lock) bool { return lock.IsWritten && h.containsKey(lock.Key) })
 }
 
 // listWriters returns the intents that write the scope of h. The caller must not change them.
@@ -118,15 +134,20 @@ func (s *Shard) listWriters(h *hold) []*transaction.Intent {
 func (s *Shard) AdmitRead(read Read) bool {
 	*read.GetTicket() = Ticket{voteCount: s.voteCount}
 	switch query := read.GetQuery(); {
-	case !dependsOnIntents(query), s.table == nil && !s.mayHaveIntents:
+	case !dependsOnIntents(query):
 		return true
-	case s.table == nil:
+	case s.table == nil && s.mayHaveIntents:
 		s.deferredReads = append(s.deferredReads, read)
 		return false
+	case query.Kind == command.QueryScan:
+		s.recordScanWriters(read)
+		return true
+	case s.table == nil:
+		return true
 	case s.table.CountIntents() == 0 || len(s.listWriters(&hold{scope: makeScopeWithoutKey(query), keyBytes: query.Key})) == 0:
 		return true
 	default:
-		s.delayRead(read)
+		s.delayRead(read, makeScope(query))
 		return false
 	}
 }
@@ -143,19 +164,21 @@ func (s *Shard) admitDeferredReads() {
 // FinishLookup reports whether the lookup of read is valid. Otherwise the Shard starts another one, from a later call of Advance.
 func (s *Shard) FinishLookup(read Read) (isValid bool) {
 	ticket := read.GetTicket()
+	if ticket.scanWriters != nil {
+		return s.finishScanLookup(read)
+	}
 	isValid = ticket.voteCount == s.voteCount || !dependsOnIntents(read.GetQuery())
 	if h := ticket.hold; h != nil {
 		isValid, ticket.hold = !h.isViolated, nil
 		s.markChanged()
 	}
 	if !isValid {
-		s.delayRead(read)
+		s.delayRead(read, makeScope(read.GetQuery()))
 	}
 	return isValid
 }
 
-func (s *Shard) delayRead(read Read) {
-	readScope := makeScope(read.GetQuery())
+func (s *Shard) delayRead(read Read, readScope scope) {
 	h := s.holdsByScope[readScope]
 	if h == nil {
 		if s.holdsByScope == nil {
@@ -213,6 +236,7 @@ func (s *Shard) releaseVote(r *request) bool {
 func (s *Shard) observeVote(intent *transaction.Intent) {
 	s.voteCount++
 	delete(s.withheldIntents, intent)
+	s.appendVote(intent)
 	for _, h := range s.holds {
 		h.isViolated = h.isViolated || len(h.running) > 0 && h.isWrittenBy(intent)
 	}
@@ -255,7 +279,9 @@ func (s *Shard) advanceHold(h *hold) {
 	}
 	h.phase, h.isViolated, h.running, h.waiting = phaseReading, false, h.waiting, nil
 	for _, read := range h.running {
-		read.GetTicket().hold = h
+		if read.GetTicket().hold = h; read.GetQuery().Kind == command.QueryScan {
+			s.recordScanWriters(read)
+		}
 		read.StartLookup()
 	}
 }

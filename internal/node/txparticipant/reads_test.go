@@ -4,13 +4,11 @@ import (
 	"math"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/internal/node/txmessage/txtest"
 )
@@ -104,15 +102,17 @@ func (s *testShard) takeVotes() (priorities []uint64) {
 
 type testRead struct {
 	ticket      Ticket
+	page        command.Page
 	lookupCount int
 }
 
 func (r *testRead) GetQuery() *command.Query {
 	return &command.Query{Kind: command.QueryGet, Key: testKey}
 }
-func (r *testRead) GetTicket() *Ticket { return &r.ticket }
-func (r *testRead) CheckExpiry() bool  { return false }
-func (r *testRead) StartLookup()       { r.lookupCount++ }
+func (r *testRead) GetPage() *command.Page { return &r.page }
+func (r *testRead) GetTicket() *Ticket     { return &r.ticket }
+func (r *testRead) CheckExpiry() bool      { return false }
+func (r *testRead) StartLookup()           { r.lookupCount++ }
 
 // The lookup could see a transaction that has followed the acknowledgment of this vote, and miss the vote's own.
 func TestVoteDuringLookupRepeatsIt(t *testing.T) {
@@ -176,17 +176,4 @@ func TestVoteWaitsForSecondDisk(t *testing.T) {
 	require.Empty(t, s.takeVotes())
 	s.needsPartner, s.Now = false, s.participant.Advance()
 	require.Equal(t, []uint64{20}, s.takeVotes())
-}
-
-// laterPageRead is a page of a scan that has passed testKey.
-type laterPageRead struct{ testRead }
-
-func (*laterPageRead) GetQuery() *command.Query {
-	return &command.Query{Kind: command.QueryScan, Key: testKey[:1], After: []byte("az"), Limit: 1}
-}
-
-func TestKnownIssueScanWaitsForIntentOutsideItsPage(t *testing.T) {
-	require.True(t, newTestShard(t).AdmitRead(&laterPageRead{}))
-	isAdmitted := newTestShard(t, 20).AdmitRead(&laterPageRead{})
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isAdmitted) })
 }

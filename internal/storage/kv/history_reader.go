@@ -124,7 +124,7 @@ func (p pastReader) getValue(userKey []byte) (value schema.Value, err error) {
 
 // scanReplacedValues returns the first page of the items that exist at p.epoch and have been replaced since, among
 // the user keys from start that have prefix. If last is not nil, it ends with that key.
-func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (command.Page, error) {
+func (p pastReader) scanReplacedValues(prefix, start, last []byte, limits command.PageLimits) (command.Page, error) {
 	keyspacePrefix := schema.AppendKeyspacePrefix(nil, schema.KindUndo, p.record.Shard, p.record.keyspace)
 	end := schema.MakePrefixEnd(schema.AppendEscaped(slices.Clone(keyspacePrefix), prefix))
 	if last != nil {
@@ -133,7 +133,7 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limit int) (c
 	if len(start) == 0 { // The lowest user key follows the results of schema.AppendIntermediateKey.
 		start = []byte{0}
 	}
-	builder := pageBuilder{limit: limit}
+	builder := pageBuilder{limits: limits}
 	var target []byte
 	// Of the records of a key, only the first one from p.epoch on can be old enough. The scan skips the others.
 	err := engine.ScanUntilError(p.reader, schema.AppendEscaped(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {

@@ -220,9 +220,9 @@ func (p pastReader) getItem(userKey []byte) (command.Item, error) {
 }
 
 // scanSnapshot is scanEntryState with the late writes.
-func (p pastReader) scanSnapshot(prefix, start, last []byte, limit int) (command.Page, error) {
+func (p pastReader) scanSnapshot(prefix, start, last []byte, limits command.PageLimits) (command.Page, error) {
 	for {
-		page, err := p.scanEntryState(prefix, start, last, limit)
+		page, err := p.scanEntryState(prefix, start, last, limits)
 		if err != nil || !p.mayHaveLateWrites() {
 			return page, err
 		}
@@ -234,14 +234,14 @@ func (p pastReader) scanSnapshot(prefix, start, last []byte, limit int) (command
 		if err != nil || len(changes) == 0 {
 			return page, err
 		}
-		if page = p.applyLateChanges(page, changes, limit); len(page.Items) > 0 || !page.HasMore {
+		if page = p.applyLateChanges(page, changes, limits); len(page.Items) > 0 || !page.HasMore {
 			return page, nil
 		}
 		start = engine.MakeSuccessor(pageLast) // An empty page has no key after which the caller could continue.
 	}
 }
 
-func (p pastReader) applyLateChanges(page command.Page, changes map[string]lateChange, limit int) command.Page {
+func (p pastReader) applyLateChanges(page command.Page, changes map[string]lateChange, limits command.PageLimits) command.Page {
 	itemsByKey := make(map[string]command.Item, len(page.Items)+len(changes))
 	for _, item := range page.Items {
 		itemsByKey[string(item.Key)] = item
@@ -251,7 +251,7 @@ func (p pastReader) applyLateChanges(page command.Page, changes map[string]lateC
 		item.Key = []byte(key)
 		itemsByKey[key] = change.applyTo(p.record, item)
 	}
-	merged := pageBuilder{limit: limit, page: command.Page{HasMore: page.HasMore}}
+	merged := pageBuilder{limits: limits, page: command.Page{HasMore: page.HasMore}}
 	for _, key := range slices.Sorted(maps.Keys(itemsByKey)) {
 		if item := itemsByKey[key]; item.Version != 0 {
 			merged.addItem(item)

@@ -75,34 +75,20 @@ func (p pastReader) runQuery(query *command.Query) (command.Page, error) {
 }
 
 func (p pastReader) scanPage(query *command.Query) (command.Page, error) {
-	start, limit := query.Key, query.Limit
-	if len(query.After) > 0 && bytes.Compare(query.After, query.Key) >= 0 {
-		start = engine.MakeSuccessor(query.After)
-	}
-	scope := query.GetScope()
-	if bytes.Compare(scope.First, start) > 0 {
-		start = scope.First
-	}
-	var last []byte
-	if len(scope.Last) > 0 && bytes.HasPrefix(scope.Last, query.Key) {
-		last = scope.Last
-	}
-	if limit <= 0 || limit > command.MaxPageItemCount {
-		limit = command.MaxPageItemCount
-	}
-	return p.scanSnapshot(query.Key, start, last, limit)
+	start, last := query.GetKeyBounds()
+	return p.scanSnapshot(query.Key, start, last, query.GetPageLimits())
 }
 
 // scanEntryState merges the current values that are old enough with the replaced ones.
-func (p pastReader) scanEntryState(prefix, start, last []byte, limit int) (command.Page, error) {
-	current, err := p.scanCurrentValues(prefix, start, last, limit)
+func (p pastReader) scanEntryState(prefix, start, last []byte, limits command.PageLimits) (command.Page, error) {
+	current, err := p.scanCurrentValues(prefix, start, last, limits)
 	if err != nil || p.isCurrent() {
 		return current, err
 	}
 	if current.HasMore {
 		last = current.Items[len(current.Items)-1].Key
 	}
-	replaced, err := p.scanReplacedValues(prefix, start, last, limit)
+	replaced, err := p.scanReplacedValues(prefix, start, last, limits)
 	if err != nil || len(replaced.Items) == 0 {
 		return current, err
 	}
@@ -111,7 +97,7 @@ func (p pastReader) scanEntryState(prefix, start, last []byte, limit int) (comma
 	slices.SortFunc(items, func(a, b command.Item) int { return bytes.Compare(a.Key, b.Key) })
 	// storeUndoRecord may have copied a value that is still current.
 	items = slices.CompactFunc(items, func(a, b command.Item) bool { return bytes.Equal(a.Key, b.Key) })
-	merged := pageBuilder{limit: limit, page: command.Page{HasMore: current.HasMore || replaced.HasMore}}
+	merged := pageBuilder{limits: limits, page: command.Page{HasMore: current.HasMore || replaced.HasMore}}
 	for _, item := range items {
 		merged.addItem(item)
 	}
@@ -119,13 +105,13 @@ func (p pastReader) scanEntryState(prefix, start, last []byte, limit int) (comma
 }
 
 // scanCurrentValues ends with the key last, which has prefix, unless that is nil.
-func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (command.Page, error) {
+func (p pastReader) scanCurrentValues(prefix, start, last []byte, limits command.PageLimits) (command.Page, error) {
 	keyspacePrefix := schema.AppendKeyspacePrefix(nil, schema.KindData, p.record.Shard, p.record.keyspace)
 	end := schema.MakePrefixEnd(slices.Concat(keyspacePrefix, prefix))
 	if last != nil {
 		end = slices.Concat(keyspacePrefix, last, []byte{0})
 	}
-	builder := pageBuilder{limit: limit}
+	builder := pageBuilder{limits: limits}
 	err := engine.ScanUntilError(p.reader, slices.Concat(keyspacePrefix, start), end, func(cursor engine.Cursor) (bool, error) {
 		if header, err := schema.DecodeHeader(cursor.GetKey(), cursor.GetRecord()); err != nil || header.Epoch >= p.epoch {
 			return true, err
@@ -135,15 +121,16 @@ func (p pastReader) scanCurrentValues(prefix, start, last []byte, limit int) (co
 	return builder.page, err
 }
 
-// pageBuilder collects up to limit items, or command.MaxPageSize bytes.
+// pageBuilder collects items up to the one that reaches limits.
 type pageBuilder struct {
-	page        command.Page
-	limit, size int
+	page   command.Page
+	limits command.PageLimits
+	size   int
 }
 
 // checkRoom is called for an item that exists. It returns false if the page is full.
 func (b *pageBuilder) checkRoom() bool {
-	isFull := len(b.page.Items) == b.limit || b.size >= command.MaxPageSize
+	isFull := len(b.page.Items) == b.limits.ItemCount || b.size >= b.limits.Size
 	b.page.HasMore = b.page.HasMore || isFull
 	return !isFull
 }

@@ -42,7 +42,7 @@ func (p pastReader) scanWorkList(query *command.Query) (command.Page, error) {
 	if bytes.Compare(query.After, start) >= 0 {
 		start = engine.MakeSuccessor(query.After)
 	}
-	builder := pageBuilder{limit: query.Limit}
+	builder := pageBuilder{limits: command.PageLimits{ItemCount: query.Limit, Size: command.MaxPageSize}}
 	end := schema.MakePrefixEnd(slices.Concat(prefix, query.Key))
 	err := engine.ScanUntilError(p.reader, slices.Concat(prefix, start), end, func(cursor engine.Cursor) (bool, error) {
 		if !builder.checkRoom() {

@@ -1,0 +1,98 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/server/servertest"
+)
+
+// putKeys returns the keys, which format makes from their index, in order.
+func putKeys(t *testing.T, connected *client.Client, format string, keyCount int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprintf(format, index))
+	}
+	for chunk := range slices.Chunk(keys, 1000) {
+		transaction := &client.Transaction{}
+		for _, key := range chunk {
+			transaction.Writes = append(transaction.Writes, client.Write{Key: []byte(key)})
+		}
+		_, err := connected.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func scanKeys(t *testing.T, connected *client.Client, prefix string) (keys []string) {
+	for item, err := range connected.ScanAll(t.Context(), []byte(prefix)) {
+		require.NoError(t, err)
+		keys = append(keys, string(item.Key))
+	}
+	return keys
+}
+
+func TestLargeTagNeedsFewReads(t *testing.T) {
+	const keyCount = 100_000
+	for _, test := range []struct{ format, prefix string }{{"a/{t}/%d", "a/"}, {"a/%d/{t}", "a/"}, {"a/{t}/%d", "a/{t}"}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			cluster, connected := startScanCluster(t, version.Latest, client.Options{})
+			keys := putKeys(t, connected, test.format, keyCount)
+			var tagReadCount, otherReadCount atomic.Int64
+			cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+				if int(request.Shard) == int(connected.ComputeShard([]byte("{t}"))) {
+					tagReadCount.Add(1)
+				} else {
+					otherReadCount.Add(1)
+				}
+				return execute()
+			})
+			require.Equal(t, keys, scanKeys(t, connected, test.prefix))
+			t.Logf("tagReadCount=%d otherReadCount=%d", tagReadCount.Load(), otherReadCount.Load())
+			require.Less(t, tagReadCount.Load(), int64(keyCount/client.MaxScanLimit/2))
+			require.Less(t, otherReadCount.Load(), int64(12*servertest.ShardCount))
+		})
+	}
+}
+
+func TestScanContinuesAfterUnansweredReadOfGrownPage(t *testing.T) {
+	for _, unansweredIndex := range []int64{1, 2} { // With 1, the page is empty. With 2, it ends with the keys that it has.
+		t.Run(fmt.Sprint(unansweredIndex), func(t *testing.T) {
+			cluster, loader := startScanCluster(t, version.Latest, client.Options{})
+			keys := putKeys(t, loader, "{t}/%05d", 60_000)
+			var largeReadCount atomic.Int64
+			cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+				if request.Query.Limit > client.MaxScanLimit && largeReadCount.Add(1) == unansweredIndex {
+					return nil
+				}
+				return execute()
+			})
+			require.Equal(t, keys, scanKeys(t, cluster.Connect(client.Options{Timeout: 3 * time.Second}), ""))
+			require.GreaterOrEqual(t, largeReadCount.Load(), unansweredIndex)
+		})
+	}
+}
+
+func TestNodesOfEarlierVersionReceiveNoNewField(t *testing.T) {
+	cluster, connected := startScanCluster(t, version.V5, client.Options{})
+	keys := putKeys(t, connected, "{t}/%d", 5000)
+	var newRequestCount atomic.Int64
+	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+		// The server itself sets a MaxSize of up to MaxPageSize in the reads of a node scan.
+		if scope := request.Query.GetScope(); scope.AllowsPlaceholders || scope.MaxSize > command.MaxPageSize {
+			newRequestCount.Add(1)
+		}
+		return execute()
+	})
+	require.Equal(t, keys, scanKeys(t, connected, ""))
+	require.Equal(t, keys, scanKeys(t, connected, "{t}"))
+	require.Zero(t, newRequestCount.Load())
+}
