@@ -123,6 +123,9 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		options.OnExportStart = func(path string) {
 			command.PrintErrf("The site is promoted, and clients need not wait for the export of the removed writes to %s.\n", path)
 		}
+		options.OnPhaseEnd = func(name string, duration time.Duration) {
+			command.PrintErrf("Phase '%s' took %s.\n", name, duration.Round(time.Millisecond))
+		}
 		report, err := promotion.PromoteSecondary(coordinator, options)
 		if errors.Is(err, proof.ErrInconsistent) {
 			return fmt.Errorf("%w\n'twinkv dr promote --hold-writes' needs no such proof, and lets no client write", err)

@@ -25,7 +25,9 @@ func buildPlan(
 		return nil, err
 	}
 	fence, site := findLatestFence(survivors), view.GetSecondarySite()
+	endPhase := options.startPhase(c, "read the epochs")
 	assessment, err := proof.AssessSurvivors(c, view, fence, survivors, logsByShard)
+	endPhase()
 	if err != nil {
 		return nil, err
 	}

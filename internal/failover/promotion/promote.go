@@ -51,11 +51,22 @@ type PromoteOptions struct {
 	Exports ExportLocation
 	// OnExportStart, unless it is nil, is called before that export, when the site is already promoted.
 	OnExportStart func(path string)
+	// OnPhaseEnd, unless it is nil, gets the name and the duration of each phase, also of one that fails.
+	OnPhaseEnd func(name string, duration time.Duration)
 	// WaitForRetry must be set with Exports; see RemovedWritesOptions.
 	WaitForRetry func(failureCount int) bool
 	// RemovalPageSize is the size of removed writes from which a shard is large; see also surveyPageCount.
 	// The default is MaxRemovalPageSize.
 	RemovalPageSize int
+}
+
+// startPhase returns the function that passes the phase with name to OnPhaseEnd.
+func (o PromoteOptions) startPhase(c *failover.Coordinator, name string) (endPhase func()) {
+	if o.OnPhaseEnd == nil {
+		return func() {}
+	}
+	start := c.GetWallTime()
+	return func() { o.OnPhaseEnd(name, c.GetWallTime().Sub(start)) }
 }
 
 // checkConsistency keeps a consistent promotion from completing a plan that is not consistent.
@@ -93,7 +104,9 @@ func PromoteSecondary(c *failover.Coordinator, options PromoteOptions) (*twinkvv
 }
 
 func attemptPromotion(c *failover.Coordinator, options PromoteOptions) (*twinkvv1.PromotionReport, error) {
+	endPhase := options.startPhase(c, "probe the nodes")
 	view, err := c.ProbeCluster()
+	endPhase()
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +144,7 @@ func attemptPromotion(c *failover.Coordinator, options PromoteOptions) (*twinkvv
 	if err := options.checkConsistency(plan); err != nil {
 		return nil, err
 	}
-	if err := activateProposal(c, view, proposal, plan, options.AllowMissingNodes); err != nil {
+	if err := activateProposal(c, view, proposal, plan, options); err != nil {
 		return nil, err
 	}
 	if err := completeExport(c, plan, options); err != nil {
@@ -150,7 +163,7 @@ func resumePromotion(c *failover.Coordinator, view *failover.ClusterView, option
 		if err != nil {
 			return nil, err
 		}
-		if err := activateProposal(c, view, proposal, plan, options.AllowMissingNodes); err != nil {
+		if err := activateProposal(c, view, proposal, plan, options); err != nil {
 			return nil, err
 		}
 	} else if !options.lacksExport(plan) || view.MayHaveRejoined() {
@@ -185,7 +198,9 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 	if options.DryRun {
 		request.Step = &failoverpb.Request_Read{Read: &failoverpb.Read{Logs: true, Proposal: true}}
 	}
+	endPhase := options.startPhase(c, "read the logs")
 	survivors, cause := c.RunStep(view, survivors, request)
+	endPhase()
 	if errors.Is(cause, failoverpb.ErrBallotTaken) { // That node is not missing, and its logs belong in the plan.
 		return nil, fmt.Errorf("%w: %w", errBallotFailed, cause)
 	}
@@ -228,6 +243,7 @@ func chooseProposal(c *failover.Coordinator, view *failover.ClusterView, options
 		return proposal, nil
 	}
 	request = &failoverpb.Request{Step: &failoverpb.Request_Accept{Accept: proposal}}
+	defer options.startPhase(c, "store the plan")()
 	if err := view.CheckQuorum(c.RunStep(view, survivors, request)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errBallotFailed, err)
 	}
@@ -246,10 +262,11 @@ func findAcceptedProposal(nodes []failover.NodeResponse, generation uint32) *fai
 }
 
 // activateProposal starts the chosen plan on each of its stores that has not been replaced since. With
-// allowsMissing, up to half of them may fail to confirm.
+// AllowMissingNodes, up to half of them may fail to confirm.
 func activateProposal(
-	c *failover.Coordinator, view *failover.ClusterView, proposal *failoverpb.Proposal, plan *failoverpb.Plan, allowsMissing bool,
+	c *failover.Coordinator, view *failover.ClusterView, proposal *failoverpb.Proposal, plan *failoverpb.Plan, options PromoteOptions,
 ) error {
+	defer options.startPhase(c, "start the generation")()
 	stores := plan.Stores
 	// The plan does not rely on these disks being current.
 	unverifiedNames := slices.Concat(plan.Report.RolledBackNodes, plan.Report.RestartedNodes)
@@ -277,7 +294,7 @@ func activateProposal(
 	activated, cause := c.RunStep(view, targets, request)
 	isActivated := func(node failover.NodeResponse) bool { return failover.ContainsNode(activated, node.ID) }
 	pending := append(silent, failover.ListNames(slices.DeleteFunc(targets, isActivated))...)
-	if len(pending) > 0 && (!allowsMissing || 2*len(pending) > len(stores)) {
+	if len(pending) > 0 && (!options.AllowMissingNodes || 2*len(pending) > len(stores)) {
 		return errors.Join(fmt.Errorf("%w: %s; the plan is final, but they have not confirmed generation %d",
 			ErrNodesMissing, strings.Join(pending, ", "), proposal.GetGeneration()), cause)
 	}

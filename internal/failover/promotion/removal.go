@@ -104,6 +104,7 @@ func (r *removalReader) hasReachedLimit() bool {
 func surveyRemovals(
 	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
 ) (_ []*shardRemoval, err error) {
+	defer options.startPhase(c, "survey the removed writes")()
 	reader := removalReader{coordinator: c, view: view, nodes: survivors, options: options, summary: summary}
 	if options.DryRun || len(removals) == 0 || options.CreateExport == nil {
 		err = reader.readRemovals(removals)

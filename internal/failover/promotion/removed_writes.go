@@ -94,6 +94,7 @@ func completeExport(c *failover.Coordinator, plan *failoverpb.Plan, options Prom
 	if options.OnExportStart != nil {
 		options.OnExportStart(plan.Report.Removal.ExportPath)
 	}
+	defer options.startPhase(c, "export the removed writes")()
 	summary, err := exportStoredWrites(c, plan, RemovedWritesOptions{
 		Generation: base.Generation(plan.Report.Generation), WaitForRetry: options.WaitForRetry,
 		CreateExport: func(base.ClusterID, base.Generation) (RemovalExport, error) {
