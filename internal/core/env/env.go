@@ -60,8 +60,10 @@ const (
 	QueueGet = QueueScan + ScanQueueCount
 	// QueueBulkRead is the first of the BulkReadQueueCount queues that read and compress catch-up data.
 	QueueBulkRead = QueueGet + GetQueueCount
+	// QueueRemoval is the first of the RemovalQueueCount queues that survey and plan the removal of a consistent promotion.
+	QueueRemoval = QueueBulkRead + BulkReadQueueCount
 	// QueueFlush is the first of the EngineQueueCount queues that run the storage engine's background work.
-	QueueFlush = QueueBulkRead + BulkReadQueueCount
+	QueueFlush = QueueRemoval + RemovalQueueCount
 	// QueueApply is the first of the apply queues. QueueApply + 2*i applies shards that the node leads, and the next one others.
 	QueueApply = QueueFlush + EngineQueueCount
 )
@@ -77,6 +79,9 @@ const GetQueueCount = 4
 
 // BulkReadQueueCount is the number of catch-up requests that can wait for the disk at the same time.
 const BulkReadQueueCount = 2
+
+// RemovalQueueCount is the highest number of shards whose removed writes a node reads at the same time.
+const RemovalQueueCount = 8
 
 // Task is blocking work that a Machine delegates.
 type Task interface {

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // surveyPageCount bounds the total size of the removed writes that a promotion reads before its plan, in pages. Of the
@@ -149,8 +150,14 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 	for _, removal := range removals {
 		removalsByShard[removal.cursor.Shard] = removal
 	}
-	for pending := slices.Clone(removals); len(pending) > 0; {
-		pages, err := r.readPages(r.nodes, pending, r.hasReachedLimit())
+	for pending, isFirstRound := slices.Clone(removals), true; len(pending) > 0; isFirstRound = false {
+		var pages []*failoverpb.ChangePage
+		var err error
+		if isFirstRound && r.canDeferExport() {
+			pages, err = r.readStartsIfLarge(pending, removalsByShard)
+		} else {
+			pages, err = r.readPages(r.nodes, pending, r.hasReachedLimit())
+		}
 		if err != nil {
 			return err
 		}
@@ -163,6 +170,33 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 	}
 	r.summary.LargeShards = slices.Compact(slices.Sorted(slices.Values(r.summary.LargeShards)))
 	return nil
+}
+
+// readStartsIfLarge returns no page unless the number of removed entries alone reaches the limit. Any write that is read before
+// the plan would then only delay it. One page has writes all the same, because a key count of zero says that none is removed.
+func (r *removalReader) readStartsIfLarge(removals []*shardRemoval, removalsByShard map[uint32]*shardRemoval) ([]*failoverpb.ChangePage, error) {
+	pages, err := r.readPages(r.nodes, removals, true)
+	countEntries := func(page *failoverpb.ChangePage) uint64 {
+		if page.FirstVersion == 0 {
+			return 0
+		}
+		return (removalsByShard[page.Shard].cursor.LastVersion-page.FirstVersion)%base.VersionsPerTerm + 1
+	}
+	var entryCount uint64
+	for _, page := range pages {
+		entryCount += countEntries(page)
+	}
+	if err != nil || entryCount*kv.RemovalItemSize < surveyPageCount*r.getPageSize() {
+		return nil, err
+	}
+	slices.SortStableFunc(pages, func(a, b *failoverpb.ChangePage) int { return cmp.Compare(countEntries(a), countEntries(b)) })
+	index := slices.IndexFunc(pages, func(page *failoverpb.ChangePage) bool { return countEntries(page) >= entryCount/uint64(len(pages)) && page.FirstVersion != 0 })
+	counted, err := r.readPages(r.nodes, []*shardRemoval{removalsByShard[pages[index].Shard]}, false)
+	if err != nil || counted[0].GetKeyCount() == 0 || counted[0].Damaged {
+		return nil, err
+	}
+	pages[index], r.totalSize = counted[0], entryCount*kv.RemovalItemSize
+	return pages, nil
 }
 
 // readPages returns the page at the cursor of one or more of removals.

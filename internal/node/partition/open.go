@@ -80,7 +80,7 @@ func Open(dependencies Dependencies, options Options, logged map[base.ShardID]*r
 		Self: options.Self.ID, Host: repairHost{p}, Environment: p.environment, Store: p.store, Alarms: p.alarms,
 		Logger: p.logger, Stop: p.stop,
 	})
-	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize)
+	p.removals = removaldriver.NewDriver(removalHost{p, dependencies.IsRemovalReleased}, p.store, options.RemovalStepSize, 2*options.ApplyQueueCount)
 	p.reads.costlyPacer = p.scheduler.NewPacer(maintenance.MakeFixedRates(costlyReadRate))
 	p.control = makeControlTraffic(p.scheduler)
 	p.serial.records = &p.log.Buffer

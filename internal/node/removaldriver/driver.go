@@ -2,7 +2,9 @@ package removaldriver
 
 import (
 	"errors"
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -11,15 +13,14 @@ import (
 
 const (
 	// maxPlannerCount bounds the memory. Each planner has the keys of two epochs, and a window of request IDs.
-	maxPlannerCount = 4
+	maxPlannerCount = env.RemovalQueueCount
 	// retryTickCount is the pause after a step that could not be planned.
 	retryTickCount = 4
-	// maxShortRequestCount bounds the request IDs of a shard in a short lane, because its first step reads all of them.
+	// maxShortRequestCount is the number of request IDs above which a shard is busy, so that its removal may be long.
 	maxShortRequestCount = 1 << 14
+	// minLaneCount lets long removals proceed beside the lane of the short ones.
+	minLaneCount = 2
 )
-
-// laneQueues run the planning. The first has the removals of several steps, so that no other waits for one of those.
-var laneQueues = [...]env.Queue{env.QueueHistory, env.QueueScan, env.QueueBulk}
 
 // Host is the node of a Driver.
 type Host interface {
@@ -42,11 +43,13 @@ type Driver struct {
 	host     Host
 	store    *kv.Store
 	stepSize int
-	// long wait for the first lane, short for another, deferred for one of the planners, and blocked for a tick.
+	// long and short wait for a lane, deferred for one of the planners, and blocked for a tick.
+	// long is sorted by descending priority, so that the longest removals start first.
 	long, short, deferred, blocked []*Shard
 	// admitted may keep their planner between tasks.
-	admitted   []*Shard
-	isLaneBusy [len(laneQueues)]bool
+	admitted []*Shard
+	// isLaneBusy has an element for each queue from env.QueueRemoval on. The first lane takes no long removal.
+	isLaneBusy []bool
 	tickCount  int
 	releases   releaseQueue
 }
@@ -58,6 +61,8 @@ type Shard struct {
 	isLocked   bool
 	// isQueued is set while the shard is in a queue of the Driver or in a task.
 	isQueued bool
+	// priority is set while the shard is in Driver.long.
+	priority int
 	// The next step is planned once awaitedIndex is applied. That precedes lastStepIndex, so planning overlaps a commit.
 	awaitedIndex, lastStepIndex base.LogIndex
 	plan                        stepPlan
@@ -66,9 +71,9 @@ type Shard struct {
 // IsLocked reports whether the shard may have a running removal, and so must refuse all requests.
 func (s *Shard) IsLocked() bool { return s != nil && s.isLocked }
 
-// NewDriver returns a Driver whose steps have the maxSize stepSize in kv.RemovalPlanner.PlanStep.
-func NewDriver(host Host, store *kv.Store, stepSize int) *Driver {
-	return &Driver{host: host, store: store, stepSize: stepSize}
+// NewDriver returns a Driver whose steps have the maxSize stepSize in kv.RemovalPlanner.PlanStep. It plans on up to workerCount queues.
+func NewDriver(host Host, store *kv.Store, stepSize, workerCount int) *Driver {
+	return &Driver{host: host, store: store, stepSize: stepSize, isLaneBusy: make([]bool, min(max(workerCount, minLaneCount), env.RemovalQueueCount))}
 }
 
 // WatchShard starts a leadership whose log ends at lastIndex. mayStartRemoval says that an unapplied entry may start one.
@@ -101,15 +106,27 @@ func (d *Driver) AdvanceShard(s *Shard) {
 	}
 	switch state, appliedIndex := d.store.GetRemovalState(s.id); {
 	case appliedIndex < s.awaitedIndex:
-	case state.IsRunning() && (s.plan.planner != nil || d.store.CountRequests(s.id) > maxShortRequestCount):
-		s.isQueued, d.long = true, append(d.long, s)
 	case state.IsRunning():
-		s.isQueued, d.short = true, append(d.short, s)
+		d.queueShard(s)
 	default:
 		s.isLocked = false
 		d.closePlanner(s)
 		d.releases.addSets(s.leadership, state.ListSets())
 	}
+}
+
+// queueShard makes s wait for a lane.
+func (d *Driver) queueShard(s *Shard) {
+	s.isQueued, s.priority = true, math.MaxInt
+	if !slices.Contains(d.admitted, s) {
+		s.priority = d.store.CountRequests(s.id)
+	}
+	if s.priority <= maxShortRequestCount {
+		d.short = append(d.short, s)
+		return
+	}
+	index := sort.Search(len(d.long), func(index int) bool { return d.long[index].priority < s.priority })
+	d.long = slices.Insert(d.long, index, s)
 }
 
 func (s *Shard) proposeStep() (isProposed bool) {
@@ -128,18 +145,21 @@ func (s *Shard) proposeStep() (isProposed bool) {
 func (d *Driver) closePlanner(s *Shard) {
 	if planner := s.plan.planner; planner != nil {
 		s.plan.planner = nil
-		d.host.SubmitTask(laneQueues[0], planner.Close, func() {})
+		d.host.SubmitTask(env.QueueRemoval, planner.Close, func() {})
 	}
 	d.admitted = slices.DeleteFunc(d.admitted, func(other *Shard) bool { return other == s })
 	for ; len(d.deferred) > 0 && len(d.admitted) < maxPlannerCount; d.deferred = d.deferred[1:] {
-		d.admitted, d.long = append(d.admitted, d.deferred[0]), append(d.long, d.deferred[0])
+		d.admitted = append(d.admitted, d.deferred[0])
+		d.queueShard(d.deferred[0])
 	}
 }
 
 // SubmitPlanning starts the tasks that are due. It runs in each iteration of the event loop.
 func (d *Driver) SubmitPlanning() {
-	d.submitLane(0, &d.long)
-	for lane := 1; lane < len(laneQueues); lane++ {
+	for lane := range d.isLaneBusy {
+		if lane > 0 {
+			d.submitLane(lane, &d.long)
+		}
 		d.submitLane(lane, &d.short)
 	}
 }
@@ -148,10 +168,13 @@ func (d *Driver) submitLane(lane int, waiting *[]*Shard) {
 	if len(*waiting) == 0 || d.isLaneBusy[lane] {
 		return
 	}
-	count := min(len(*waiting), d.stepSize/minStepSize+1)
+	count := min(len(*waiting)/len(d.isLaneBusy), d.stepSize/minStepSize) + 1
+	if waiting == &d.long { // Each of those may fill a task.
+		count = 1
+	}
 	shards, plannedCount := slices.Clone((*waiting)[:count]), 0
 	d.isLaneBusy[lane], *waiting = true, (*waiting)[count:]
-	d.host.SubmitTask(laneQueues[lane], func() (err error) {
+	d.host.SubmitTask(env.QueueRemoval+env.Queue(lane), func() (err error) {
 		plannedCount, err = planSteps(d.store, shards, d.stepSize)
 		return err
 	}, func() {

@@ -30,7 +30,7 @@ func newTestNode(t *testing.T) *testNode {
 	store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
 	require.NoError(t, err)
 	node := &testNode{t: t, store: store}
-	node.driver = NewDriver(node, store, 4<<10)
+	node.driver = NewDriver(node, store, 4<<10, 4)
 	return node
 }
 

@@ -77,19 +77,37 @@ func (r *Reader) ReadChanges(request *failoverpb.ReadChanges, done func([]*failo
 				sessions = append(sessions, session)
 			}
 		}
-		var pages []*failoverpb.ChangePage
-		var err error
-		env.SubmitFunc(r.environment, env.QueueHistory, func() { pages, err = readChangePages(r.store, request, sessions) }, func() {
-			for index, page := range pages {
-				session := sessions[index]
+		r.readSessions(request, sessions, done)
+	})
+}
+
+// readSessions uses several queues unless the pages have writes, whose size request.TotalSize must bound.
+func (r *Reader) readSessions(request *failoverpb.ReadChanges, sessions []*removalSession, done func([]*failoverpb.ChangePage, error)) {
+	groupSize := len(sessions)
+	if request.StartOnly || request.CountOnly {
+		groupSize = len(sessions)/env.RemovalQueueCount + 1
+	}
+	groups := slices.Collect(slices.Chunk(sessions, max(groupSize, 1)))
+	if len(groups) == 0 {
+		done(nil, nil)
+	}
+	pages, failures, runningCount := make([][]*failoverpb.ChangePage, len(groups)), make([]error, len(groups)), len(groups)
+	for groupIndex, group := range groups {
+		env.SubmitFunc(r.environment, env.QueueRemoval+env.Queue(groupIndex), func() {
+			pages[groupIndex], failures[groupIndex] = readChangePages(r.store, request, group)
+		}, func() {
+			for index, page := range pages[groupIndex] {
+				session := group[index]
 				page.Damaged = r.host.IsDamaged(session.shard)
 				if page.HasMore && len(request.Cursors) == 1 && !request.StartOnly {
 					r.keepSession(session)
 				}
 			}
-			done(pages, err)
+			if runningCount--; runningCount == 0 {
+				done(slices.Concat(pages...), cmp.Or(failures...))
+			}
 		})
-	})
+	}
 }
 
 func (r *Reader) takeSession(cursor *failoverpb.ChangeCursor) (*removalSession, error) {

@@ -20,6 +20,8 @@ type shardView struct {
 	state state
 	// buffers are those of the last scan, or nil. An image is read in many scans, each of which continues in the same files.
 	buffers atomic.Pointer[readBuffers]
+	// lookups has, for each Kind, the blocks of the last calls of GetRecord, or is nil. A shard has few blocks in a recent run.
+	lookups atomic.Pointer[[]sortedLookup]
 }
 
 func (d *database) OpenView(shard base.ShardID) ShardView {
@@ -96,7 +98,19 @@ func (v *shardView) GetRecord(key, buffer []byte) (Record, error) {
 		return nil, err
 	}
 	defer s.releaseState()
-	return s.GetRecord(key, buffer)
+	if s.database.base != nil {
+		return s.GetRecord(key, buffer)
+	}
+	if record, isChanged := s.findBufferedRecord(key); isChanged {
+		return append(buffer[:0], record...), nil
+	}
+	lookups, kindIndex := v.lookups.Swap(nil), s.database.getKindIndex(key)
+	if lookups == nil {
+		lookups = new(make([]sortedLookup, len(s.version.trees)))
+	}
+	defer v.lookups.Store(lookups)
+	record, err := s.version.trees[kindIndex].runs.searchRuns((*lookups)[kindIndex].getReader, key)
+	return append(buffer[:0], record...), err
 }
 
 func (v *shardView) ScanRecords(start, end []byte, visit func(Cursor) bool) error {
@@ -135,6 +149,7 @@ func (v *shardView) Close() error {
 	defer v.mutex.Unlock()
 	if v.state.version != nil {
 		v.replaceBuffers(nil)
+		v.lookups.Store(nil)
 		v.state.database.views.Delete(v)
 		v.state.releaseState()
 		v.state = state{}

@@ -63,6 +63,8 @@ func (r commitRecord) isValid() bool {
 
 func (r commitRecord) getKind() commitRecordKind { return commitRecordKind(r.key[schema.EpochSize]) }
 
+func (r commitRecord) getEpoch() base.Epoch { return base.Epoch(binary.BigEndian.Uint64(r.key)) }
+
 func (r commitRecord) decodeCommit() (transaction.Commit, error) {
 	commit, err := transaction.DecodeCommit(r.value)
 	if err != nil {
@@ -89,10 +91,15 @@ func makeCommitScanner(reader engine.Reader, record *shardRecord, firstEpoch bas
 
 // readNext returns found=false after the last record. The caller owns the record.
 func (s *commitScanner) readNext() (next commitRecord, found bool, err error) {
+	return s.readNextThrough(base.MaxEpoch)
+}
+
+// readNextThrough is readNext for the records up to lastEpoch. It leaves the others unread.
+func (s *commitScanner) readNextThrough(lastEpoch base.Epoch) (next commitRecord, found bool, err error) {
 	if len(s.page) == 0 && s.unread.Start != nil {
 		err = s.readPage()
 	}
-	if len(s.page) == 0 || err != nil {
+	if len(s.page) == 0 || err != nil || s.page[0].getEpoch() > lastEpoch {
 		return next, false, err
 	}
 	next, s.page = s.page[0], s.page[1:]

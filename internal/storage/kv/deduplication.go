@@ -201,6 +201,22 @@ func decodeRequestRecord(data []byte) (requestRecord, error) {
 	return r, reader.Finish()
 }
 
+// decodeRequestEpoch is the epoch of decodeRequestRecord, and validates only the fields up to it.
+func decodeRequestEpoch(data []byte) (epoch base.Epoch, isValid bool) {
+	reader := codec.MakeReader(data)
+	reader.ReadUint64()
+	reader.ReadUvarint()
+	shifted := uint64(0)
+	if reader.GetRemaining() > 0 {
+		shifted = reader.ReadUvarint()
+	}
+	if shifted == requestEpochOffset {
+		record, err := decodeRequestRecord(data)
+		return record.epoch, err == nil
+	}
+	return base.Epoch(max(shifted, requestEpochOffset) - requestEpochOffset), reader.GetError() == nil
+}
+
 func (b *Batch) recordRequest(handle *shardHandle, requestID []byte, requestHash uint64, record requestRecord) {
 	b.key = append(schema.AppendPeriodPrefix(b.key[:0], handle.Shard, handle.keyspace, handle.clock.period), requestID...)
 	b.value = record.appendTo(b.value[:0])

@@ -38,7 +38,7 @@ func ListEngineKinds() []engine.Kind {
 		{Prefix: byte(schema.KindMetadata), MergeWidth: dataMergeWidth},
 		{Prefix: byte(schema.KindNoEffect), HasFilter: true, MergeWidth: otherMergeWidth},
 		{Prefix: byte(schema.KindInstalledPart), Separation: engine.SeparateTemporary, MergeWidth: dataMergeWidth},
-		{Prefix: byte(schema.KindRequest), HasFilter: true, MergeWidth: otherMergeWidth},
+		{Prefix: byte(schema.KindRequest), HasFilter: true, MergeWidth: otherMergeWidth, GetLifetime: getRequestLifetime},
 		{Prefix: byte(schema.KindShard), HasFilter: true, IsDeferred: true, IsCompressed: true, MergeWidth: otherMergeWidth},
 		{
 			Prefix: byte(schema.KindCommit), Separation: engine.SeparateLasting, IsCompressed: true, MergeWidth: otherMergeWidth,
@@ -61,6 +61,20 @@ func getUndoLifetime(key []byte, record engine.Record) engine.Lifetime {
 		return engine.UnknownLifetime
 	}
 	return engine.Lifetime{After: replaced.Epoch, Last: base.Epoch(binary.BigEndian.Uint64(key[len(key)-schema.EpochSize:]))}
+}
+
+// getRequestLifetime implements engine.Kind.GetLifetime for a scan of the request IDs from an epoch on. Runs are in the order of
+// their flushes, so such a scan skips those that ended before that epoch. A record of a period replaces one with a higher epoch
+// only after an undo or a salvage has deleted that, and both raise HistoryStart above it.
+func getRequestLifetime(key []byte, record engine.Record) engine.Lifetime {
+	if len(key) < schema.KeyspacePrefixSize+schema.PeriodSize || isReapplicationRecord(key[schema.KeyspacePrefixSize:]) {
+		return engine.UnknownLifetime
+	}
+	epoch, isValid := decodeRequestEpoch(record.GetHead())
+	if !isValid {
+		return engine.UnknownLifetime
+	}
+	return engine.Lifetime{Last: epoch}
 }
 
 // makeHistoryExpiryTest accepts the history records that the durable record of their shard has expired.

@@ -29,6 +29,8 @@ type unitReader struct {
 	// commits are those of commitEpoch, by the index of their entry.
 	commits     map[base.LogIndex][]transaction.Commit
 	commitEpoch base.Epoch
+	// laterCommits follow those.
+	laterCommits commitScanner
 }
 
 // segment is a recorded transaction, or a run of other changes.
@@ -137,14 +139,8 @@ func (r *unitReader) decodeTransactions(c change) (transactions []*command.Reapp
 		return nil, schema.MakeRecordError([]byte{byte(schema.KindChanges)})
 	}
 	if r.commitEpoch != c.epoch {
-		r.commits, r.commitEpoch = map[base.LogIndex][]transaction.Commit{}, c.epoch
-		for commit, err := range r.image.IterateCommits(c.epoch) {
-			if err != nil {
-				return nil, err
-			} else if commit.Epoch > c.epoch {
-				break
-			}
-			r.commits[commit.Position.Index] = append(r.commits[commit.Position.Index], commit)
+		if err := r.loadCommits(c.epoch); err != nil {
+			return nil, err
 		}
 	}
 	index, _ := binary.Uvarint(c.key)
@@ -156,6 +152,27 @@ func (r *unitReader) decodeTransactions(c change) (transactions []*command.Reapp
 		transactions = append(transactions, part)
 	}
 	return transactions, nil
+}
+
+func (r *unitReader) loadCommits(epoch base.Epoch) error {
+	if r.commitEpoch == 0 || epoch < r.commitEpoch { // findMergedVersion reads ahead.
+		r.laterCommits = makeCommitScanner(r.image.view, &r.image.record, epoch)
+	}
+	r.commits, r.commitEpoch = map[base.LogIndex][]transaction.Commit{}, epoch
+	for {
+		next, found, err := r.laterCommits.readNextThrough(epoch)
+		if !found {
+			return err
+		}
+		if next.getKind() != commitRecordPart || next.getEpoch() < epoch {
+			continue
+		}
+		commit, err := next.decodeCommit()
+		if err != nil {
+			return err
+		}
+		r.commits[commit.Position.Index] = append(r.commits[commit.Position.Index], commit)
+	}
 }
 
 // computeVersionBefore takes the first change of an epoch, or the zero value. That epoch may be the one of the promotion's

@@ -6,9 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/removal"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -19,6 +20,10 @@ const (
 	// A step counts these sizes for the time of a lookup and of a scanned record.
 	removalLookupSize = 512
 	removalRecordSize = 64
+	// skippedRequestSize is that of a request ID of which a scan decodes only the epoch.
+	skippedRequestSize = 8
+	// maxRestoredHashCount bounds RemovalPlanner.restoredHashes at about 2 MiB.
+	maxRestoredHashCount = 1 << 17
 	// restoredSizeDivisor applies to the size of a restored value, which a step copies only if it is in the write buffer.
 	restoredSizeDivisor = 8
 )
@@ -57,6 +62,8 @@ type RemovalPlanner struct {
 	reader       *RemovalReader
 	changes      changeScanner
 	transactions transactionUndo
+	// restoredHashes has the hash of each changed key so far that existed at target. It is incomplete at maxRestoredHashCount.
+	restoredHashes map[uint64]struct{}
 	// nextRequest is the engine key at which the deletion of request IDs continues.
 	nextRequest []byte
 	// hasVersion6 is unset if a replica may not decode command.ExportedWrite.IsValueUnknown.
@@ -84,7 +91,7 @@ func newRemovalPlanner(image *Image) (*RemovalPlanner, error) {
 	}
 	p := &RemovalPlanner{
 		image: image, target: record.removals.Target, phase: record.removals.Phase, set: removal.DescribeRunningSet(&record.Applied),
-		changes:     makeChangeScanner(image.view, record, record.removals.Target),
+		changes: makeChangeScanner(image.view, record, record.removals.Target), restoredHashes: map[uint64]struct{}{},
 		nextRequest: schema.AppendKeyspacePrefix(nil, schema.KindRequest, record.Shard, record.keyspace),
 	}
 	record.removals.SetPhase(command.RemovalDone) // The lock does not apply to this view.
@@ -164,6 +171,9 @@ func (p *RemovalPlanner) addRestorations(step *command.RemovalStep, remainingSiz
 		case existedAtTarget && next.hasUndo:
 			step.Restorations = append(step.Restorations, command.KeyRestoration{Key: next.key, ReplacedEpoch: next.epoch})
 			*remainingSize -= replaced.size / restoredSizeDivisor
+			if len(p.restoredHashes) < maxRestoredHashCount {
+				p.restoredHashes[xxhash.Sum64(next.key)] = struct{}{}
+			}
 		case !existedAtTarget && !next.hasUndo:
 			step.Restorations = append(step.Restorations, command.KeyRestoration{Key: next.key})
 		default: // An earlier change of the key has planned its restoration.
@@ -176,6 +186,10 @@ func (p *RemovalPlanner) addRestorations(step *command.RemovalStep, remainingSiz
 func (p *RemovalPlanner) findReplacedValue(c change) (valueLocation, error) {
 	view, record := p.image.view, &p.image.record
 	if !c.hasUndo {
+		// The first change of a key that existed at the target has an undo record.
+		if _, isRestored := p.restoredHashes[xxhash.Sum64(c.key)]; !isRestored && len(p.restoredHashes) < maxRestoredHashCount {
+			return valueLocation{}, nil
+		}
 		return pastReader{view, record, p.target}.locateReplacedValue(c.key)
 	}
 	key := schema.AppendUndoKey(nil, record.Shard, record.keyspace, c.key, c.epoch)
@@ -191,10 +205,15 @@ func (p *RemovalPlanner) findReplacedValue(c change) (valueLocation, error) {
 func (p *RemovalPlanner) addRequestDeletions(step *command.RemovalStep, remainingSize *int) error {
 	start := p.nextRequest
 	p.phase = command.RemovalDone
-	return engine.ScanValues(p.image.view, start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), func(key, value []byte) (bool, error) {
+	first := p.transactions.firstRequestEpoch
+	return p.image.scanRequests(start, schema.MakePrefixEnd(start[:schema.KeyspacePrefixSize]), first, func(key, value []byte, epoch base.Epoch) (bool, error) {
 		if *remainingSize <= 0 {
 			p.phase, p.nextRequest = command.RemovalUndoing, bytes.Clone(key)
 			return false, nil
+		}
+		if epoch < first {
+			*remainingSize -= skippedRequestSize
+			return true, nil
 		}
 		*remainingSize -= removalRecordSize + len(key)
 		record, err := decodeRequestRecord(value)

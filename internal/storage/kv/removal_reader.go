@@ -9,19 +9,31 @@ import (
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
-// removalItemSize is what a key or a request ID adds to RemovalPage.Size besides its bytes. It bounds the time of a page.
-const removalItemSize = 256
+// RemovalItemSize is what a key or a request ID adds to RemovalPage.Size besides its bytes. It bounds the time of a page.
+const RemovalItemSize = 256
 
 // OpenOverlay returns a copy of s that keeps its changes in memory. A shard of s must not change while its copy is in use.
 func (s *Store) OpenOverlay() (*Store, error) {
 	overlay, err := Open(engine.NewOverlayEngine(s.engine, ListEngineKinds()), Options{})
 	if err == nil {
+		overlay.disableFilters()
 		overlay.hasVersion3.Store(s.hasVersion3.Load())
 		overlay.hasVersion4.Store(s.hasVersion4.Load())
 		overlay.hasVersion5.Store(s.hasVersion5.Load())
 		overlay.hasVersion6.Store(s.hasVersion6.Load())
 	}
 	return overlay, err
+}
+
+// disableFilters suits a store that applies few entries, because building a filter reads all request IDs of its period.
+func (s *Store) disableFilters() {
+	for shard := range base.ShardID(len(s.getHandles())) {
+		if handle := s.findHandle(shard); handle != nil {
+			for distance := range handle.filters {
+				handle.filters[distance].release(&s.filterBudget)
+			}
+		}
+	}
 }
 
 // RemovalStart is what an undo's plan needs. Reading it takes constant time.
@@ -170,14 +182,14 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	piece := &page.Pieces[last]
 	r.hasLastUnit = r.hasLastUnit || piece.Version == r.lastVersion && !piece.Part.IsSet()
 	if item.request != nil {
-		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+removalItemSize+item.request.GetSize()
+		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+RemovalItemSize+item.request.GetSize()
 		return nil
 	}
 	write, value, err := r.exportWrite(item, r.readsValues)
 	if piece.Writes = append(piece.Writes, write); value.Version != 0 {
 		page.replacedEpochs = append(page.replacedEpochs, value.replacedEpoch)
 	}
-	page.Size += removalItemSize + len(write.Key) + max(value.size, len(write.Value))
+	page.Size += RemovalItemSize + len(write.Key) + max(value.size, len(write.Value))
 	return err
 }
 

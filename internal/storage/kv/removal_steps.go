@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -63,7 +64,12 @@ func (b *Batch) applyRemovalStep(handle *shardHandle, step *command.RemovalStep)
 		return nil
 	}
 	b.beforeWait.Call()
-	removedValues, err := b.loadRemovedValues(handle, step.Part)
+	puts, err := listRemovedPuts(step.Part)
+	if err != nil {
+		return err
+	}
+	b.prefetchValueRecords(handle, step, puts)
+	removedValues, err := b.loadRemovedValues(handle, step.Part, puts)
 	if err != nil {
 		return err
 	}
@@ -121,18 +127,50 @@ func (b *Batch) finishUndo(handle *shardHandle, target, epoch base.Epoch) {
 	}
 }
 
-// loadRemovedValues returns the record of each put of part, which may be nil.
-func (b *Batch) loadRemovedValues(handle *shardHandle, part *command.RemovalPart) ([]engine.Record, error) {
+// listRemovedPuts returns the puts of part, which may be nil.
+func listRemovedPuts(part *command.RemovalPart) ([]removedPut, error) {
 	if part == nil {
 		return nil, nil
 	}
 	_, puts, err := decodeRemovalPieces(part.Pieces)
-	if err != nil {
-		return nil, err
-	}
-	if len(puts) != len(part.ReplacedEpochs) {
+	if err == nil && len(puts) != len(part.ReplacedEpochs) {
 		return nil, fmt.Errorf("%w: removal part has %d epochs, expected %d", codec.ErrMalformed, len(part.ReplacedEpochs), len(puts))
 	}
+	return puts, err
+}
+
+// prefetchValueRecords lets the calls of loadValueRecord for step share the reads of their blocks.
+func (b *Batch) prefetchValueRecords(handle *shardHandle, step *command.RemovalStep, puts []removedPut) {
+	p := &b.prefetch
+	p.keys, p.keyData = p.keys[:0], p.keyData[:0]
+	addKey := func(userKey []byte, replacedEpoch base.Epoch) {
+		start := len(p.keyData)
+		p.keyData = handle.appendValueKey(p.keyData, userKey, replacedEpoch)
+		p.keys = append(p.keys, p.keyData[start:])
+	}
+	for index, put := range puts {
+		addKey(put.Key, step.Part.ReplacedEpochs[index])
+	}
+	for _, restoration := range step.Restorations {
+		if restoration.ReplacedEpoch != 0 {
+			addKey(restoration.Key, restoration.ReplacedEpoch)
+		}
+	}
+	slices.SortFunc(p.keys, bytes.Compare)
+	b.lastLookup.isValid = false
+	b.store.engine.CollectRecords(slices.CompactFunc(p.keys, bytes.Equal), &b.knownRecords)
+}
+
+// appendValueKey appends the engine key of the value that replacedEpoch has replaced, or with zero of the current one.
+func (r *shardRecord) appendValueKey(buffer, userKey []byte, replacedEpoch base.Epoch) []byte {
+	if replacedEpoch == 0 {
+		return r.appendDataKey(buffer, userKey)
+	}
+	return schema.AppendUndoKey(buffer, r.Shard, r.keyspace, userKey, replacedEpoch)
+}
+
+// loadRemovedValues returns the record of each of the puts of part.
+func (b *Batch) loadRemovedValues(handle *shardHandle, part *command.RemovalPart, puts []removedPut) ([]engine.Record, error) {
 	records := make([]engine.Record, len(puts))
 	for index, put := range puts {
 		record, header, err := b.loadValueRecord(handle, put.Key, part.ReplacedEpochs[index], put.Version)
@@ -164,11 +202,7 @@ func (b *Batch) loadRestoredValues(handle *shardHandle, restorations []command.K
 // the engine key in b.key. A replica that has lost its history fails with ErrCorrupt, and so continues from an image.
 // Unless version is zero, the record may be an intermediate value with that version.
 func (b *Batch) loadValueRecord(handle *shardHandle, userKey []byte, replacedEpoch base.Epoch, version base.Version) (engine.Record, schema.Value, error) {
-	if replacedEpoch == 0 {
-		b.key = handle.appendDataKey(b.key[:0], userKey)
-	} else {
-		b.key = schema.AppendUndoKey(b.key[:0], handle.Shard, handle.keyspace, userKey, replacedEpoch)
-	}
+	b.key = handle.appendValueKey(b.key[:0], userKey, replacedEpoch)
 	record, err := b.readRecord(b.key)
 	if header, _ := schema.DecodeHeader(b.key, record); err == nil && version != 0 && header.Version != version {
 		b.key = schema.AppendIntermediateKey(b.key[:0], handle.Shard, handle.keyspace, userKey, version, replacedEpoch)

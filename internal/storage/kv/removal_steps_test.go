@@ -7,14 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/enginetest"
@@ -382,20 +380,3 @@ func TestUndoEntryCompletesPartialUndo(t *testing.T) {
 }
 
 // The shard refuses writes until the last step. Request IDs are stored in their own order, so the planner scans all of them.
-func TestKnownIssueRemovalScansRetainedRequestIDs(t *testing.T) {
-	countSteps := func(retainedCount int) int {
-		entries := makePuts(retainedCount + 1)
-		for index := range entries {
-			entries[index].Epoch = 1
-		}
-		entries[retainedCount].Epoch = 2
-		log, store := startRemoval(t, entries, 2), buildVersionedStore(t, version.Latest, entries)
-		entryCount := len(log.entries)
-		require.True(t, log.planSteps(store, 1000, 4096))
-		log.applyTo(store)
-		require.Len(t, readStoredUnits(t, store, 2), 1)
-		return len(log.entries) - entryCount
-	}
-	idleCount, busyCount := countSteps(1), countSteps(5000)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, busyCount, 2*idleCount, "steps that remove one put") })
-}

@@ -22,10 +22,15 @@ type transactionUndo struct {
 	commits      commitScanner
 	// lateRequests has the commit epoch of each request ID whose record precedes target, although its decide does not.
 	lateRequests map[string]base.Epoch
+	// firstRequestEpoch is the lowest of target and lateRequests.
+	firstRequestEpoch base.Epoch
 }
 
 func makeTransactionUndo(image *Image, target base.Epoch) (transactionUndo, error) {
-	u := transactionUndo{image: image, target: target, commits: makeCommitScanner(image.view, &image.record, target), lateRequests: map[string]base.Epoch{}}
+	u := transactionUndo{
+		image: image, target: target, commits: makeCommitScanner(image.view, &image.record, target),
+		lateRequests: map[string]base.Epoch{}, firstRequestEpoch: target,
+	}
 	table, err := image.record.readTransactions(image.view)
 	if err != nil {
 		return u, err
@@ -96,6 +101,7 @@ func (u *transactionUndo) extendStep(step *command.RemovalStep, remainingSize *i
 		step.RevertedCommitRecords = append(step.RevertedCommitRecords, next.key)
 		if commit := restored.commit; commit != nil && commit.Votes != "" && commit.CommitEpoch < u.target {
 			u.lateRequests[string(commit.Intent.RequestID)] = commit.CommitEpoch
+			u.firstRequestEpoch = min(u.firstRequestEpoch, commit.CommitEpoch)
 		}
 	}
 	return nil

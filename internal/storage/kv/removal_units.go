@@ -219,11 +219,11 @@ func orderRewindEnds(requests []removalItem) {
 	}
 }
 
-// maxWindowRequestCount bounds the memory of a requestWindow at about 60 MiB, unless one epoch has more request IDs.
-const maxWindowRequestCount = 1 << 19
+// maxWindowRequestCount bounds the memory of a requestWindow at about 30 MiB, unless one epoch has more request IDs.
+const maxWindowRequestCount = 1 << 18
 
 // requestWindow returns the rewinds and the request IDs of applied commands in epoch order. They are stored in the order of
-// their IDs, so it scans them once for each range of epochs that fits in memory.
+// their IDs, so it scans those of the recent runs once for each range of epochs that fits in memory.
 type requestWindow struct {
 	image    *Image
 	maxCount int

@@ -93,7 +93,7 @@ func (s *Image) ReadRemovedPart(generation base.Generation, partIndex int) (page
 	if err != nil || reader.Finish() != nil {
 		return page, s.damage.observeError(s.record.Shard, schema.MakeRecordError(prefix))
 	}
-	page = RemovalPage{Pieces: pieces, Size: len(list) + removalItemSize*len(puts), HasMore: partIndex+1 < set.PartCount}
+	page = RemovalPage{Pieces: pieces, Size: len(list) + RemovalItemSize*len(puts), HasMore: partIndex+1 < set.PartCount}
 	for index, put := range puts {
 		if put.Value, err = s.readRemovedRecord(prefix, index+1); err != nil {
 			page.Pieces = pieces[:put.pieceIndex+1]

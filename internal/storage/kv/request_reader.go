@@ -44,12 +44,12 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 		highestEpoch := s.record.GetLastCommandEpoch()
 		for period := newest; period >= oldest && highestEpoch >= first; period-- {
 			for start := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period); start != nil; {
-				page, next, err := s.readRequestPage(period, start)
+				page, next, lowestEpoch, err := s.readRequestPage(period, start, first)
+				if !s.record.transactionSummary.IsUsed { // Such a transaction has its commit epoch, which precedes that of its entry.
+					highestEpoch = min(highestEpoch, lowestEpoch)
+				}
 				for _, record := range page {
-					if !s.record.transactionSummary.IsUsed { // Such a transaction has its commit epoch, which precedes that of its entry.
-						highestEpoch = min(highestEpoch, record.Epoch)
-					}
-					if record.Epoch >= first && record.Epoch < end && !yield(record, nil) {
+					if record.Epoch < end && !yield(record, nil) {
 						return
 					}
 				}
@@ -65,14 +65,17 @@ func (s *Image) IterateRequestsAndRewinds(first, end base.Epoch) iter.Seq2[Store
 // requestPageLength bounds the records of one scan. A scan retains the files of a revoked Image, so none waits for a reader.
 const requestPageLength = 1024
 
-// readRequestPage returns the records of period from the key start on, and the key that follows them, or nil at the end.
-// With an error, it returns the records before that.
-func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredRequest, next []byte, err error) {
-	prefix := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period)
-	err = engine.ScanValues(s.view, start, schema.MakePrefixEnd(prefix), func(key, value []byte) (bool, error) {
+// readRequestPage returns the records of period from the key start and the epoch first on, and the key that follows them, or nil at
+// the end. lowestEpoch includes the other records that it has passed. With an error, it returns the records before that.
+func (s *Image) readRequestPage(period uint32, start []byte, first base.Epoch) (page []StoredRequest, next []byte, lowestEpoch base.Epoch, err error) {
+	prefix, lowestEpoch := schema.AppendPeriodPrefix(nil, s.record.Shard, s.record.keyspace, period), base.MaxEpoch
+	err = s.scanRequests(start, schema.MakePrefixEnd(prefix), first, func(key, value []byte, epoch base.Epoch) (bool, error) {
 		if len(page) == requestPageLength {
 			next = slices.Clone(key)
 			return false, nil
+		}
+		if lowestEpoch = min(lowestEpoch, epoch); epoch < first {
+			return true, nil
 		}
 		record, err := decodeSlot(key[len(prefix):], value)
 		if err != nil || len(key) == len(prefix) {
@@ -82,7 +85,27 @@ func (s *Image) readRequestPage(period uint32, start []byte) (page []StoredReque
 		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})
 		return true, nil
 	})
-	return page, next, err
+	return page, next, lowestEpoch, err
+}
+
+// scanRequests visits the schema.KindRequest records from start to end whose epoch is first or later. Of the earlier ones it
+// visits only those in the same blocks, which may be deleted (see getRequestLifetime).
+func (s *Image) scanRequests(start, end []byte, first base.Epoch, visit func(key, value []byte, epoch base.Epoch) (proceed bool, err error)) error {
+	maySkip := first >= s.record.HistoryStart
+	return engine.ScanUntilError(s.view, start, end, func(cursor engine.Cursor) (bool, error) {
+		if maySkip {
+			cursor.SkipOtherEpochs(first)
+		}
+		value, err := cursor.ReadValue()
+		if err != nil {
+			return false, err
+		}
+		epoch, isValid := decodeRequestEpoch(value)
+		if !isValid {
+			return false, schema.MakeRecordError(cursor.GetKey())
+		}
+		return visit(cursor.GetKey(), value, epoch)
+	})
 }
 
 // FindOldestRequestEpoch returns the lowest epoch of a remembered request ID or command.Rewind, or base.MaxEpoch.
