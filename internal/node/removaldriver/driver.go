@@ -48,7 +48,8 @@ type Driver struct {
 	long, short, deferred, blocked []*Shard
 	// admitted may keep their planner between tasks.
 	admitted []*Shard
-	// isLaneBusy has an element for each queue from env.QueueRemoval on. The first lane takes no long removal.
+	// isLaneBusy has an element for each queue from env.QueueRemoval on. The first half prefers short removals, and the
+	// first lane takes no other.
 	isLaneBusy []bool
 	tickCount  int
 	releases   releaseQueue
@@ -157,6 +158,9 @@ func (d *Driver) closePlanner(s *Shard) {
 // SubmitPlanning starts the tasks that are due. It runs in each iteration of the event loop.
 func (d *Driver) SubmitPlanning() {
 	for lane := range d.isLaneBusy {
+		if lane < len(d.isLaneBusy)/2 {
+			d.submitLane(lane, &d.short)
+		}
 		if lane > 0 {
 			d.submitLane(lane, &d.long)
 		}

@@ -23,18 +23,20 @@ type testNode struct {
 	driver     *Driver
 	leaders    []*testLeader
 	tasks      []func()
+	usedQueues map[env.Queue]bool
 	isReleased bool
 }
 
 func newTestNode(t *testing.T) *testNode {
 	store, err := kv.Open(enginetest.NewOpenDisk(kv.ListEngineKinds()).GetEngine(), kv.Options{})
 	require.NoError(t, err)
-	node := &testNode{t: t, store: store}
-	node.driver = NewDriver(node, store, 4<<10, 4)
+	node := &testNode{t: t, store: store, usedQueues: map[env.Queue]bool{}}
+	node.driver = NewDriver(node, store, 4<<10, env.RemovalQueueCount)
 	return node
 }
 
-func (n *testNode) SubmitTask(_ env.Queue, work func() error, finish func()) {
+func (n *testNode) SubmitTask(queue env.Queue, work func() error, finish func()) {
+	n.usedQueues[queue] = true
 	n.tasks = append(n.tasks, func() {
 		require.NoError(n.t, work())
 		finish()
@@ -133,4 +135,15 @@ func TestRefusedProposalsAreRepeated(t *testing.T) {
 	require.Equal(t, []int{0, 1}, []int{countSetsAfterTicks(true), countSetsAfterTicks(false)})
 	node.isReleased = true
 	require.Equal(t, []int{1, 0}, []int{countSetsAfterTicks(true), countSetsAfterTicks(false)})
+}
+
+func TestRemovalsArePlannedOnAllLanes(t *testing.T) {
+	for _, keyCount := range []int{1, 200} {
+		node := newTestNode(t)
+		for range 4 * maxPlannerCount {
+			node.addLeader(keyCount)
+		}
+		node.runTicks(5)
+		require.Len(t, node.usedQueues, env.RemovalQueueCount, "keyCount=%d", keyCount)
+	}
 }
