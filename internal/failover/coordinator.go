@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
-	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -59,17 +58,13 @@ type Coordinator struct {
 
 // ProbeCluster reads the states of the seeds, then of the other nodes that they know.
 func (c *Coordinator) ProbeCluster() (*ClusterView, error) {
-	view := &ClusterView{
-		States: map[base.NodeID]*failoverpb.NodeState{}, RolledBack: map[base.NodeID]*failoverpb.NodeState{},
-		Clocks: map[base.NodeID]ClockReading{},
-	}
-	probed := slices.Clone(c.Seeds)
+	view, probed := newClusterView(), slices.Clone(c.Seeds)
 	var lastError error
 	var emptyNodeNames []string
+	probes := prober{coordinator: c}
 	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
-		isSeedRound, sentAt := view.Topology == nil, c.GetWallTime()
-		for _, reply := range c.Caller.CallNodes(targets, &failoverpb.Request{},
-			cmp.Or(c.ProbeTimeout, DefaultProbeTimeout)) {
+		isSeedRound := view.Topology == nil
+		for _, reply := range probes.probeNodes(targets, isSeedRound) {
 			if errors.Is(reply.Err, ErrAddressRefused) || errors.Is(reply.Err, ErrForbidden) && isSeedRound {
 				return nil, reply.Err
 			}
@@ -77,19 +72,14 @@ func (c *Coordinator) ProbeCluster() (*ClusterView, error) {
 			if state := reply.Response.GetState(); state != nil && state.ClusterId == 0 {
 				emptyNodeNames = append(emptyNodeNames, state.Name)
 			}
-			if err := view.addState(reply.Response.GetState(), sentAt); err != nil && isSeedRound {
+			if err := view.addState(reply.Response.GetState(), reply.sentAt); err != nil && isSeedRound {
 				return nil, err
 			}
 		}
 		if view.Topology == nil {
 			break
 		}
-		view.adoptRelocations()
-		targets = slices.DeleteFunc(view.ListNodes(), func(node topology.Node) bool {
-			return view.States[node.ID] != nil || slices.ContainsFunc(probed, func(other topology.Node) bool {
-				return other.Addresses.GRPC == node.Addresses.GRPC && (other.ID == 0 || other.ID == node.ID)
-			})
-		})
+		targets = view.listUnprobedNodes(probed)
 	}
 	if view.Topology == nil && len(emptyNodeNames) > 0 {
 		return nil, errors.Join(fmt.Errorf("%w with its data (endpoint count=%d): the data directories of %s are empty",

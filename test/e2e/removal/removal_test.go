@@ -47,6 +47,9 @@ type workload struct {
 	otherKeyCount int
 	// hasOldValues writes the keys before the snapshot too. With deletesKeys, the removed writes are deletes.
 	hasOldValues, deletesKeys bool
+	// retainedWriteCount writes with request IDs precede the snapshot, and paymentDuration of payments and transfers follows it.
+	retainedWriteCount int
+	paymentDuration    time.Duration
 }
 
 // fixture is a fenced cluster in which the shard of prefix has the writes of workload after the complete snapshot.
@@ -77,6 +80,7 @@ func prepareRemoval(tb testing.TB, load workload) *fixture {
 	if f.hasOldValues {
 		f.writeKeys(f.makeValue('o'))
 	}
+	f.writeRetainedRequests()
 	f.RunCommand("maintenance", "start")
 	f.WaitForMode("async")
 	snapshot, err := f.store.CreateSnapshot(f.Context)
@@ -88,6 +92,7 @@ func prepareRemoval(tb testing.TB, load workload) *fixture {
 	require.NoError(tb, f.Cluster.CutLink(f.Context, link.Cut{Nodes: cutNodes}))
 	f.writeOtherShards()
 	f.fillOtherShards()
+	f.writePayments()
 	if f.deletesKeys {
 		f.writeKeys(nil)
 	} else {
