@@ -251,7 +251,7 @@ func (r *bankRequest) sendAttempt() {
 		switch {
 		case response.Code == command.CodeOK:
 			endAttempt(target, 0)
-		case response.Leader != 0:
+		case response.Leader != 0 && response.Leader != target.Spec.ID:
 			endAttempt(c.GetProcess(response.Leader), 5*time.Millisecond)
 		default:
 			endAttempt(nil, c.DrawDuration(0, 100*time.Millisecond))

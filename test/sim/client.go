@@ -175,7 +175,7 @@ func (w *client) RetryOperation(operation *Operation, shouldRetry func() bool, d
 			switch response := attempt.Response; {
 			case response.Code == command.CodeOK:
 				endAttempt(attempt.Process, 0)
-			case response.Leader != 0:
+			case response.Leader != 0 && response.Leader != attempt.Process.Spec.ID:
 				endAttempt(c.GetProcess(response.Leader), 5*time.Millisecond)
 			default:
 				endAttempt(nil, c.DrawDuration(0, 60*time.Millisecond))

@@ -58,6 +58,7 @@ const (
 	CodeNoMajority
 	// CodeNotServing refuses a request because the node is not admitted or is fenced, the shard waits for an undo or a job,
 	// it cannot accept Request.Claim, or the leader cannot tell yet whether it can satisfy RequireBothSites.
+	// Leader is the node itself if a removal locks the shard, so that no other replica would serve it either.
 	CodeNotServing
 	// CodeOverloaded refuses a request because a queue is full.
 	CodeOverloaded

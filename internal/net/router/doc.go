@@ -21,6 +21,7 @@
 //   - A follower names a leader of its own site that the client cannot reach: the client keeps asking that follower for 3 s
 //     before it tries the other site.
 //   - Both primary voters of a shard are unreachable: its probes of that shard slow down to one every 200 ms.
+//   - A leader says that the removal of a consistent promotion locks its shard: the client probes only that node, at the same rate.
 //   - No shard has served for 1 s: all waiting requests share one probe in each eighth of that time, and at least one every
 //     400 ms.
 //   - A response announces a newer shard map: the client fetches the map over that connection.

@@ -27,6 +27,9 @@ const (
 	// siteLossBackoff replaces maxBackoff while both primary voters of a shard are suspected. Every client then connects
 	// to the other site, and frequent probes would take the CPU from those handshakes.
 	siteLossBackoff = 4 * timing.TickInterval
+	// lockedBackoff replaces maxBackoff while a removal locks a shard. All shards are locked together, and the refusals of frequent
+	// probes would take the CPU from their removals.
+	lockedBackoff = 4 * timing.TickInterval
 	// Once no shard has served a Call for siteOutageAfter, all shards share one probe in each 1/siteOutageDivisor of that
 	// time, up to maxSiteProbeInterval. The probes at the surviving site are then proportional to the number of clients,
 	// and not to that of their waiting Calls.
@@ -111,9 +114,16 @@ type retryQueue struct {
 	nextProbe time.Duration
 	// refused is set if a Call has arrived since the last probe.
 	refused bool
+	// isLocked is set if that Call has come through addLockedCall.
+	isLocked bool
 }
 
-func (r *retryQueues) addCall(call *Call, kind queueKind) {
+func (r *retryQueues) addCall(call *Call, kind queueKind) { r.queueCall(call, kind, false) }
+
+// addLockedCall takes a Call that the leader has refused because of a removal.
+func (r *retryQueues) addLockedCall(call *Call) { r.queueCall(call, leaderQueue, true) }
+
+func (r *retryQueues) queueCall(call *Call, kind queueKind, isLocked bool) {
 	key := queueKey{call.Request.Shard, kind}
 	r.mutex.Lock()
 	if r.router.closed.Load() {
@@ -129,7 +139,7 @@ func (r *retryQueues) addCall(call *Call, kind queueKind) {
 		r.queues[key] = queue
 	}
 	call.hopCount, call.isProbe, call.queueKind = 0, false, kind
-	queue.refused = true
+	queue.refused, queue.isLocked = true, isLocked
 	isExpiring := call.deadline <= queue.nextProbe
 	if !isExpiring {
 		queue.calls = append(queue.calls, call)
@@ -160,6 +170,9 @@ func (r *retryQueues) probeShard(key queueKey, queue *retryQueue) {
 	if r.router.table.Load().suspectsPrimaryVoters(key.shard) {
 		backoffLimit = max(backoffLimit, siteLossBackoff)
 	}
+	if queue.isLocked {
+		backoffLimit = max(backoffLimit, lockedBackoff)
+	}
 	queue.refused, queue.backoff = false, min(2*queue.backoff, backoffLimit)
 	delay := queue.backoff - r.router.options.Environment.DrawDuration(queue.backoff/4)
 	queue.nextProbe = now + delay
@@ -176,7 +189,7 @@ func (r *retryQueues) probeShard(key queueKey, queue *retryQueue) {
 	sent := slices.Clone(queue.calls[:sendCount])
 	clear(queue.calls[:sendCount])
 	queue.calls = queue.calls[sendCount:]
-	needsRefresh := wasRefused && r.admitRefresh(now)
+	needsRefresh := wasRefused && !queue.isLocked && r.admitRefresh(now)
 	r.mutex.Unlock()
 	if needsRefresh {
 		r.router.options.RequestRefresh(0)

@@ -319,6 +319,11 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 		r.retries.addCall(call, newSnapshotQueue)
 		return
 	}
+	if errors.Is(cause, errNotServing) && hint == source {
+		r.table.Load().targets[call.Request.Shard].Store(uint32(source))
+		r.retries.addLockedCall(call)
+		return
+	}
 	call.hopCount++
 	r.observeRedirect(call.Request.Shard, source, hint)
 	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)

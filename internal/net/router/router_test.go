@@ -143,6 +143,37 @@ func TestProbesSlowDownDuringLongOutage(t *testing.T) {
 	})
 }
 
+func TestLockedShardGetsFewProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isUnlocked atomic.Bool
+		cluster := &testCluster{shardCount: 2, answer: func(request *command.Request) *command.Response {
+			if request.Shard == 0 && !isUnlocked.Load() {
+				return &command.Response{Code: command.CodeNotServing, Leader: 1}
+			}
+			return &command.Response{}
+		}}
+		requestRouter, stop := cluster.startRouter(10 * time.Second)
+		defer stop()
+		const callCount = 20
+		results := make(chan error, 2*callCount)
+		for index := range callCount {
+			for shard := range base.ShardID(2) { // The answers of shard 1 show that the site is up.
+				requestRouter.Submit(&router.Call{
+					Request: command.Request{Shard: shard, Command: encodeWrite(index)}, Handler: handlerFunc(func(outcome router.Outcome) { results <- outcome.Err }),
+				})
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Less(t, cluster.countAttempts(), 2*callCount+20, "a probe in each 200 ms, after the shorter first backoffs")
+		isUnlocked.Store(true)
+		unlockedAt := time.Now()
+		for range 2 * callCount {
+			require.NoError(t, <-results)
+		}
+		require.LessOrEqual(t, time.Since(unlockedAt), 200*time.Millisecond)
+	})
+}
+
 // Every Call must end once, and never deny a write that a node appended.
 func TestOutcomeCoversEveryAppendedAttempt(t *testing.T) {
 	const callCount = 3000

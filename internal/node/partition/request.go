@@ -115,7 +115,14 @@ func (p *Partition) startRequest(request *command.Request) {
 }
 
 func (p *Partition) refuseRequest(shard base.ShardID, w responsegate.Waiter, code command.Code) {
-	p.runSerially(shard, func() { w.SendResponse(p.makeFailure(p.findReplica(shard), code)) })
+	p.runSerially(shard, func() {
+		r := p.findReplica(shard)
+		response := p.makeFailure(r, code)
+		if code == command.CodeNotServing && response.Leader == 0 && p.checkLeader(r) == command.CodeOK && r.leadership.removal.IsLocked() {
+			response.Leader = p.options.Self.ID
+		}
+		w.SendResponse(response)
+	})
 }
 
 // checkLeader returns the reason why r, which may be nil, serves no request, or CodeOK.

@@ -87,17 +87,7 @@ func TestPlanPrecedesReadOfManyRemovals(t *testing.T) {
 	t.Parallel()
 	const shardCount, pageSize = 48, 1 << 10
 	simtest.RunScenario(t, sim.Options{ShardCount: shardCount, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
-		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-		c.RunFor(4 * time.Second)
-		c.WaitBetweenSnapshotRounds()
-		var writes []*sim.Operation
-		for shard := range base.ShardID(shardCount) {
-			writes = append(writes, c.NewPut(shard, 0))
-		}
-		c.RunOperations(time.Minute, writes...)
-		c.RunFor(100 * time.Millisecond)
-		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
-		require.NoError(t, err)
+		fenceAfterWriteToEachShard(t, c, shardCount)
 		removals, readCount := sim.RemovalRecorder{}, 0
 		options := c.MakePartOptions(removals, pageSize)
 		options.CreateExport = removals.CreateExport
@@ -273,4 +263,58 @@ func TestConflictStopsOnlyDependentRemovedWrites(t *testing.T) {
 			require.Equal(t, write == independent, retry.Response.Result.Replayed)
 		}
 	})
+}
+
+func TestLockedLeaderNamesItself(t *testing.T) {
+	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
+		leader, phase := simtest.PrepareLargeRemoval(u).FlushAfterSteps(1)
+		require.NotEqual(t, command.RemovalDone, phase)
+		var response *command.Response
+		leader.SubmitQuery(u.CurrentShard, command.Query{Kind: command.QueryScan}, func(received *command.Response) { response = received })
+		u.WaitUntil("the response", time.Second, func() bool { return response != nil })
+		require.Equal(t, command.CodeNotServing, response.Code)
+		require.Equal(t, leader.Spec.ID, response.Leader)
+	})
+}
+
+// The number of their entries shows that the export must follow the plan.
+func TestSurveyOfManyRemovedEntriesReadsOneShard(t *testing.T) {
+	t.Parallel()
+	const shardCount, pageSize = 48, 1 << 10
+	simtest.RunScenario(t, sim.Options{ShardCount: shardCount, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+		fenceAfterWriteToEachShard(t, c, shardCount)
+		removals, readShardCount := sim.RemovalRecorder{}, 0
+		options := c.MakePartOptions(removals, pageSize)
+		options.CreateExport = removals.CreateExport
+		var phases []string
+		options.OnPhaseEnd = func(name string, _ time.Duration) { phases = append(phases, name) }
+
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
+			if step := request.GetReadChanges(); step != nil && !step.StartOnly {
+				readShardCount = max(readShardCount, len(step.Cursors))
+			}
+			return false
+		}), options)
+
+		require.NoError(t, err)
+		require.Equal(t, 1, readShardCount)
+		require.EqualValues(t, 1, report.Removal.KeyCount)
+		require.Len(t, report.Removal.LargeShards, shardCount)
+		require.Contains(t, phases, "survey the removed writes")
+		removals.CheckExport(c, report)
+	})
+}
+
+func fenceAfterWriteToEachShard(t *testing.T, c *sim.Cluster, shardCount base.ShardID) {
+	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	c.RunFor(4 * time.Second)
+	c.WaitBetweenSnapshotRounds()
+	var writes []*sim.Operation
+	for shard := range shardCount {
+		writes = append(writes, c.NewPut(shard, 0))
+	}
+	c.RunOperations(time.Minute, writes...)
+	c.RunFor(100 * time.Millisecond)
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+	require.NoError(t, err)
 }
