@@ -190,7 +190,9 @@ func (r *removalReader) readStartsIfLarge(removals []*shardRemoval, removalsBySh
 		return nil, err
 	}
 	slices.SortStableFunc(pages, func(a, b *failoverpb.ChangePage) int { return cmp.Compare(countEntries(a), countEntries(b)) })
-	index := slices.IndexFunc(pages, func(page *failoverpb.ChangePage) bool { return countEntries(page) >= entryCount/uint64(len(pages)) && page.FirstVersion != 0 })
+	index := slices.IndexFunc(pages, func(page *failoverpb.ChangePage) bool {
+		return countEntries(page) >= entryCount/uint64(len(pages)) && page.FirstVersion != 0
+	})
 	counted, err := r.readPages(r.nodes, []*shardRemoval{removalsByShard[pages[index].Shard]}, false)
 	if err != nil || counted[0].GetKeyCount() == 0 || counted[0].Damaged {
 		return nil, err

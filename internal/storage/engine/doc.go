@@ -46,7 +46,7 @@
 //
 // Each table stores up to 64 prefixes that cover the users' keys of all its shards. A scan skips the tables that have none
 // within its range. A table of undo records also stores the epochs that each block serves, so a scan of a snapshot skips
-// the other blocks.
+// the other blocks. A table of request IDs stores the highest epoch of each block, so a scan of the recent ones skips the others.
 //
 // A key that matches no table's Bloom filter and is not in the write buffer is absent, and costs no read. A condition on an
 // existing key reads one block of the index, and no value. Filters have 16 bits per key, and fewer once they fill three

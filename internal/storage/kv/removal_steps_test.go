@@ -378,5 +378,3 @@ func TestUndoEntryCompletesPartialUndo(t *testing.T) {
 		require.Equal(t, listReplicatedRecords(t, expected), listReplicatedRecords(t, store), "seed=%d", seed)
 	}
 }
-
-// The shard refuses writes until the last step. Request IDs are stored in their own order, so the planner scans all of them.
