@@ -175,4 +175,5 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Measurements of cluster version 2](runs/version-2-figures.md)
 - [Every timed run of cluster version 3](runs/version-3-runs.md)
 - [Where the time goes on 60 machines](runs/where-the-time-goes.md)
+- [Where the time goes in cluster version 6](runs/where-the-time-goes-version-6.md)
 - [What the fixes of cluster version 6 cost](runs/version-6-costs.md)
