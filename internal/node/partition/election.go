@@ -69,12 +69,9 @@ func (r *replica) postponeCampaign() {
 	r.addToWatchList()
 }
 
-// observePreVote corrects what the sender, or this replica, believes about the leader. An idle shard
-// has no heartbeats that would do so.
+// observePreVote corrects what a follower believes about the leader. An idle shard has no heartbeats that would do so.
 func (r *replica) observePreVote(from base.ReplicaID) {
-	if r.leadership != nil {
-		r.group.ProbeMember(from)
-	} else if leader := r.group.GetLeader(); leader == from || r.partition.isAlmostSuspected(leader.GetNode()) {
+	if leader := r.group.GetLeader(); r.leadership == nil && (leader == from || r.partition.isAlmostSuspected(leader.GetNode())) {
 		r.group.ForgetLeader()
 	}
 }

@@ -83,7 +83,6 @@ func (g *Group) handlePreVote(request *Message) {
 	hasLeader := g.leader != 0 && g.leader != g.id && g.host.IsReachable(g.leader)
 	if g.role == RoleLeader {
 		hasLeader = g.HasReachableQuorum()
-		g.ProbeMember(request.From) // Tells the sender who leads.
 	}
 	if hasLeader || request.GetEntryID().IsBehind(g.log.getLastID()) {
 		g.RejectPreVote(request)

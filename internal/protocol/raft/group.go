@@ -145,6 +145,9 @@ func (g *Group) Step(message *Message) {
 	if message.To != g.id {
 		return
 	}
+	if message.Type == MessagePreVote && message.Term <= g.state.Term {
+		g.announceLeadership(message.From)
+	}
 	if message.Term < g.state.Term {
 		if message.Type.IsFromLeader() || message.Type == MessagePreVote || message.Type == MessageVote {
 			// Any response carries the current term, which makes the sender a follower.

@@ -277,6 +277,19 @@ func (g *Group) ProbeMember(id base.ReplicaID) {
 	g.replicateEntries(member)
 }
 
+// announceLeadership tells a member that campaigns who leads. A pre-vote shows no loss of the entries in flight, and a member
+// repeats it, so those are not sent again. The answer to an empty append shows whether they were lost.
+func (g *Group) announceLeadership(id base.ReplicaID) {
+	member := g.findPeer(id)
+	switch {
+	case member == nil || !g.isReachablePeer(member):
+	case (member.State == ProgressReplicate || member.isProbeSent) && g.log.hasIndex(member.next-1):
+		g.sendAppend(member, member.next-1)
+	default:
+		g.ProbeMember(id)
+	}
+}
+
 // RequestAcknowledgment makes a leader send an empty append to a member that has unacknowledged entries in flight. A Host
 // that delays messages to batch them should send that one at once.
 func (g *Group) RequestAcknowledgment(id base.ReplicaID) {
