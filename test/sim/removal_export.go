@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -72,20 +71,23 @@ type recordedExport struct {
 	transactions []reconcile.Transaction
 }
 
-func (e *recordedExport) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
+func (e *recordedExport) EncodePieces(shard base.ShardID, pieces []*command.Reapplication) func() error {
+	return func() error {
+		for _, piece := range pieces {
+			e.addPiece(shard, piece)
+		}
+		return nil
+	}
+}
+
+func (e *recordedExport) addPiece(shard base.ShardID, removed *command.Reapplication) {
 	last := len(e.transactions) - 1
 	if last < 0 || e.transactions[last].Shard != shard || e.transactions[last].Version != removed.Version || e.transactions[last].Part != removed.Part {
 		e.transactions = append(e.transactions, reconcile.Transaction{Shard: shard, Reapplication: *removed})
-		return nil
+		return
 	}
 	unit := &e.transactions[last]
 	unit.Writes, unit.Requests = append(unit.Writes, removed.Writes...), append(unit.Requests, removed.Requests...)
-	return nil
-}
-
-func (e *recordedExport) DiscardShard(shard base.ShardID) error {
-	e.transactions = slices.DeleteFunc(e.transactions, func(unit reconcile.Transaction) bool { return unit.Shard == shard })
-	return nil
 }
 
 func (e *recordedExport) GetPath() string { return e.path }

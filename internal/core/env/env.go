@@ -54,6 +54,8 @@ const (
 	QueueHistory
 	// QueueLargeCommands applies the shards that have a command with many keys.
 	QueueLargeCommands
+	// QueueRemovedWrites reads the stored writes of a consistent promotion for their export.
+	QueueRemovedWrites
 	// QueueScan is the first of the ScanQueueCount queues that run scans, and gets of large values.
 	QueueScan
 	// QueueGet is the first of the GetQueueCount queues that run other gets.

@@ -45,3 +45,14 @@ func (r *ShardRead) MakeQuery() command.Query {
 
 // MaxRemovalPageSize bounds a page of removed writes, and so the time and the memory of one request.
 const MaxRemovalPageSize = 8 << 20
+
+// IsRemovedPartRead reports whether r is one of the many requests of an export of removed writes.
+func (r *Request) IsRemovedPartRead() bool { return len(r.GetReadRemovedWrites().GetCursors()) > 0 }
+
+// ComputeSize returns the total size of the pieces.
+func (p *RemovedPart) ComputeSize() (size int) {
+	for _, piece := range p.Pieces {
+		size += len(piece)
+	}
+	return size
+}

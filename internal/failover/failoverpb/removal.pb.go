@@ -523,9 +523,11 @@ type RemovedWrites struct {
 	// The sum of the applied indexes of the replicas with a running removal.
 	Progress uint64 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The parts at the first cursors of this store.
-	Parts         []*RemovedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parts []*RemovedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// An element for each of stored_shards. A node of cluster version 5 omits them.
+	StoredRemovals []*StoredRemoval `protobuf:"bytes,6,rep,name=stored_removals,json=storedRemovals,proto3" json:"stored_removals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemovedWrites) Reset() {
@@ -593,6 +595,66 @@ func (x *RemovedWrites) GetParts() []*RemovedPart {
 	return nil
 }
 
+func (x *RemovedWrites) GetStoredRemovals() []*StoredRemoval {
+	if x != nil {
+		return x.StoredRemovals
+	}
+	return nil
+}
+
+type StoredRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The applied term of the replica. Replicas with the same one follow the same log, and so have equal parts.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	PartCount     uint32 `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRemoval) Reset() {
+	*x = StoredRemoval{}
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRemoval) ProtoMessage() {}
+
+func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
+func (*StoredRemoval) Descriptor() ([]byte, []int) {
+	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredRemoval) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StoredRemoval) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
 type RemovedPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -607,7 +669,7 @@ type RemovedPart struct {
 
 func (x *RemovedPart) Reset() {
 	*x = RemovedPart{}
-	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +681,7 @@ func (x *RemovedPart) String() string {
 func (*RemovedPart) ProtoMessage() {}
 
 func (x *RemovedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[7]
+	mi := &file_internal_failover_failoverpb_removal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +694,7 @@ func (x *RemovedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemovedPart.ProtoReflect.Descriptor instead.
 func (*RemovedPart) Descriptor() ([]byte, []int) {
-	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{7}
+	return file_internal_failover_failoverpb_removal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemovedPart) GetShard() uint32 {
@@ -721,13 +783,18 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\x03 \x01(\rR\tpartIndex\"\xda\x01\n" +
+	"part_index\x18\x03 \x01(\rR\tpartIndex\"\xa3\x02\n" +
 	"\rRemovedWrites\x12#\n" +
 	"\rstored_shards\x18\x01 \x03(\rR\fstoredShards\x12'\n" +
 	"\x0freleased_shards\x18\x02 \x03(\rR\x0ereleasedShards\x12+\n" +
 	"\x11unaffected_shards\x18\x03 \x03(\rR\x10unaffectedShards\x12\x1a\n" +
 	"\bprogress\x18\x04 \x01(\x04R\bprogress\x122\n" +
-	"\x05parts\x18\x05 \x03(\v2\x1c.twinkv.recovery.RemovedPartR\x05parts\"v\n" +
+	"\x05parts\x18\x05 \x03(\v2\x1c.twinkv.recovery.RemovedPartR\x05parts\x12G\n" +
+	"\x0fstored_removals\x18\x06 \x03(\v2\x1e.twinkv.recovery.StoredRemovalR\x0estoredRemovals\"B\n" +
+	"\rStoredRemoval\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x02 \x01(\rR\tpartCount\"v\n" +
 	"\vRemovedPart\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06pieces\x18\x02 \x03(\fR\x06pieces\x12\x19\n" +
@@ -748,7 +815,7 @@ func file_internal_failover_failoverpb_removal_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_removal_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_failover_failoverpb_removal_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_failover_failoverpb_removal_proto_goTypes = []any{
 	(*ReadChanges)(nil),       // 0: twinkv.recovery.ReadChanges
 	(*ChangeCursor)(nil),      // 1: twinkv.recovery.ChangeCursor
@@ -757,17 +824,19 @@ var file_internal_failover_failoverpb_removal_proto_goTypes = []any{
 	(*ReadRemovedWrites)(nil), // 4: twinkv.recovery.ReadRemovedWrites
 	(*PartCursor)(nil),        // 5: twinkv.recovery.PartCursor
 	(*RemovedWrites)(nil),     // 6: twinkv.recovery.RemovedWrites
-	(*RemovedPart)(nil),       // 7: twinkv.recovery.RemovedPart
+	(*StoredRemoval)(nil),     // 7: twinkv.recovery.StoredRemoval
+	(*RemovedPart)(nil),       // 8: twinkv.recovery.RemovedPart
 }
 var file_internal_failover_failoverpb_removal_proto_depIdxs = []int32{
 	1, // 0: twinkv.recovery.ReadChanges.cursors:type_name -> twinkv.recovery.ChangeCursor
 	5, // 1: twinkv.recovery.ReadRemovedWrites.cursors:type_name -> twinkv.recovery.PartCursor
-	7, // 2: twinkv.recovery.RemovedWrites.parts:type_name -> twinkv.recovery.RemovedPart
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: twinkv.recovery.RemovedWrites.parts:type_name -> twinkv.recovery.RemovedPart
+	7, // 3: twinkv.recovery.RemovedWrites.stored_removals:type_name -> twinkv.recovery.StoredRemoval
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_removal_proto_init() }
@@ -782,7 +851,7 @@ func file_internal_failover_failoverpb_removal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_removal_proto_rawDesc), len(file_internal_failover_failoverpb_removal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -184,7 +184,8 @@ func (p *Participant) executeNext() {
 			if next.request.GetRead() != nil {
 				response.State.Epoch = uint64(p.host.FindHighestEpoch())
 			}
-			if next.request.GetImport() != nil { // The record has the log of every imported shard.
+			// The record has the log of every imported shard, and the versions of every affected one.
+			if next.request.GetImport() != nil || next.request.IsRemovedPartRead() {
 				response.State.Promotion = nil
 			}
 		}

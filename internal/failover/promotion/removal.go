@@ -39,10 +39,9 @@ type ExportLocation interface {
 
 // RemovalExport receives a copy of the writes that a consistent promotion removes.
 type RemovalExport interface {
-	// WriteRemoval takes the next of the kv.RemovalPage.Pieces of shard.
-	WriteRemoval(shard base.ShardID, removed *command.Reapplication) error
-	// DiscardShard drops the pieces of shard, which are the last ones.
-	DiscardShard(shard base.ShardID) error
+	// EncodePieces takes consecutive kv.RemovalPage.Pieces of shard, and may run concurrently with any call. appendPieces adds
+	// them to the export. Calls of that must not overlap, and those for one shard must be consecutive and in order.
+	EncodePieces(shard base.ShardID, pieces []*command.Reapplication) (appendPieces func() error)
 	// GetPath returns the path of the complete export.
 	GetPath() string
 	// Commit makes the pieces durable, and returns their path. Unless isComplete is set, that is another one than GetPath's.
@@ -86,6 +85,8 @@ type removalReader struct {
 	summary     *twinkvv1.Removal
 	// totalSize is the sum of failoverpb.ChangePage.Size.
 	totalSize uint64
+	// mustRestart is set if export has pages of a replica that its partner has replaced. An export cannot take those back.
+	mustRestart bool
 }
 
 func (r *removalReader) getPageSize() uint64 {
@@ -130,6 +131,19 @@ func findLastCommandTime(removals []*shardRemoval) (last *timestamppb.Timestamp)
 }
 
 func (r *removalReader) exportRemovals(removals []*shardRemoval) error {
+	for {
+		if err := r.attemptExport(removals); err != nil || !r.mustRestart {
+			return err
+		}
+		r.mustRestart, r.totalSize, r.summary.KeyCount, r.summary.ByteCount = false, 0, 0, 0
+		for _, removal := range removals { // Each keeps the replica that could be read.
+			removal.versions, removal.cursor.PageIndex = nil, 0
+		}
+	}
+}
+
+// attemptExport commits the export, unless that is deferred or r.mustRestart is set.
+func (r *removalReader) attemptExport(removals []*shardRemoval) error {
 	// The plan of an earlier ballot can still be chosen, so each ballot has an export of its own.
 	name := fmt.Sprintf("%016x-%d-%d", uint64(r.view.ClusterID), r.view.Generation, r.nodes[0].State.PromisedBallot)
 	export, err := r.options.CreateExport(name, r.view.Topology)
@@ -139,7 +153,11 @@ func (r *removalReader) exportRemovals(removals []*shardRemoval) error {
 	defer export.Close()
 	r.export, r.summary.ExportPath = export, export.GetPath()
 	if err := r.readRemovals(removals); err != nil || len(r.summary.LargeShards) > 0 {
+		r.mustRestart = false
 		return err
+	}
+	if r.mustRestart {
+		return nil
 	}
 	_, err = export.Commit(true)
 	return err
@@ -248,12 +266,10 @@ func (r *removalReader) addFirstPage(removal *shardRemoval, page *failoverpb.Cha
 	case !removal.canUsePartner:
 		return fmt.Errorf("%w: %w, and no intact replica has the same log", proof.ErrIncompleteShard, err)
 	}
+	r.mustRestart = r.mustRestart || r.export != nil && removal.cursor.PageIndex > 0
 	removal.cursor.Store, removal.cursor.PageIndex, removal.canUsePartner = uint32(removal.choice.Partner.GetStore()), 0, false
 	r.summary.KeyCount, r.summary.ByteCount = keyCount, byteCount
-	if r.export == nil {
-		return nil
-	}
-	return r.export.DiscardShard(base.ShardID(page.Shard))
+	return nil
 }
 
 // readPagesUntil reads a removal from the start, because a node continues only a request with one cursor. It ends at the
@@ -288,16 +304,11 @@ func (r *removalReader) addPage(removal *shardRemoval, page *failoverpb.ChangePa
 	if r.export == nil {
 		return nil
 	}
-	for _, data := range page.Pieces {
-		piece, err := command.DecodeRemovalPiece(data)
-		if err != nil {
-			return err
-		}
-		if err := r.export.WriteRemoval(base.ShardID(page.Shard), piece); err != nil {
-			return err
-		}
+	pieces, err := decodePieces(page.Pieces)
+	if err != nil {
+		return err
 	}
-	return nil
+	return r.export.EncodePieces(base.ShardID(page.Shard), pieces)()
 }
 
 // recordRemovals makes the removals part of the plan. The removed writes carry one of stateIDs.

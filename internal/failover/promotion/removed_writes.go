@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -142,9 +140,9 @@ type removedWritesCopier struct {
 	coordinator *failover.Coordinator
 	view        *failover.ClusterView
 	summary     *RemovedWritesSummary
-	export      RemovalExport
-	// holders has the nodes that store the writes of each shard that is not copied yet.
-	holders map[uint32][]failover.NodeResponse
+	// nodes have answered, and shards are those whose writes any of them stores, in ascending order.
+	nodes  []failover.NodeResponse
+	shards []*storedShard
 	// lastVersions has the last removed version of each affected shard. It is empty without a plan.
 	lastVersions    map[uint32]base.Version
 	hasVersion3Plan bool
@@ -161,14 +159,11 @@ func (r *removedWritesCopier) locateShards(plan *failoverpb.Plan) (err error) {
 	if r.view, err = r.coordinator.ProbeCluster(); err != nil {
 		return err
 	}
-	nodes, _ := r.coordinator.RunStep(r.view, r.view.ListIntact(0, 1), r.makeRequest()) // A failed node leaves shards unavailable.
+	r.nodes, _ = r.coordinator.RunStep(r.view, r.view.ListIntact(0, 1), r.makeRequest()) // A failed node leaves shards unavailable.
 	isReleased, isUnaffected := map[uint32]bool{}, map[uint32]bool{}
-	r.holders = map[uint32][]failover.NodeResponse{}
-	for _, node := range nodes {
+	shardsByID := listStoredShards(r.nodes)
+	for _, node := range r.nodes {
 		r.progress += node.RemovedWrites.GetProgress()
-		for _, shard := range node.RemovedWrites.GetStoredShards() {
-			r.holders[shard] = append(r.holders[shard], node)
-		}
 		for _, shard := range node.RemovedWrites.GetReleasedShards() {
 			isReleased[shard] = true
 		}
@@ -180,14 +175,16 @@ func (r *removedWritesCopier) locateShards(plan *failoverpb.Plan) (err error) {
 	r.hasVersion3Plan = plan != nil && version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) < version.V4
 	for shard := range uint32(r.view.ShardCount) {
 		switch {
-		case len(r.holders[shard]) > 0 || isUnaffected[shard] || plan != nil && r.lastVersions[shard] == 0:
+		case shardsByID[shard] != nil:
+			r.shards = append(r.shards, shardsByID[shard])
+		case isUnaffected[shard] || plan != nil && r.lastVersions[shard] == 0:
 		case isReleased[shard]:
 			r.summary.ReleasedShards = append(r.summary.ReleasedShards, shard)
 		default:
 			r.summary.UnavailableShards = append(r.summary.UnavailableShards, shard)
 		}
 	}
-	r.summary.ShardCount = len(r.holders)
+	r.summary.ShardCount = len(r.shards)
 	return nil
 }
 
@@ -199,117 +196,67 @@ func listLastRemovedVersions(plan *failoverpb.Plan) map[uint32]base.Version {
 	return versions
 }
 
-func (r *removedWritesCopier) createExport(options RemovedWritesOptions) (_ *RemovedWritesSummary, err error) {
-	if len(r.holders) == 0 && len(r.summary.UnavailableShards) == 0 {
+func (r *removedWritesCopier) createExport(options RemovedWritesOptions) (*RemovedWritesSummary, error) {
+	if len(r.shards) == 0 && len(r.summary.UnavailableShards) == 0 {
 		return nil, fmt.Errorf("generation=%d: %w; %d have released theirs", options.Generation, ErrNoRemovedWrites, len(r.summary.ReleasedShards))
 	}
-	if r.export, err = options.CreateExport(r.view.ClusterID, options.Generation); err != nil {
-		return nil, err
-	}
-	defer r.export.Close()
-	for len(r.holders) > 0 {
-		if err := r.copyNextShards(); err != nil {
+	for r.summary.ExportPath == "" {
+		if err := r.attemptExport(options); err != nil {
 			return nil, err
 		}
 	}
-	slices.Sort(r.summary.UnreadableShards)
-	omission := r.summary.checkComplete()
-	if r.summary.ExportPath, err = r.export.Commit(omission == nil); err != nil {
-		return nil, err
-	}
-	if omission != nil {
+	if omission := r.summary.checkComplete(); omission != nil {
 		return r.summary, fmt.Errorf("%w\nThe other writes are in %s", omission, r.summary.ExportPath)
 	}
 	return r.summary, nil
 }
 
-// copyNextShards reads the first part of many shards at once, because most have no other.
-func (r *removedWritesCopier) copyNextShards() error {
-	var cursors []*failoverpb.PartCursor
-	var nodes []failover.NodeResponse
-	for _, shard := range slices.Sorted(maps.Keys(r.holders)) {
-		node := r.holders[shard][int(shard)%len(r.holders[shard])]
-		cursors = append(cursors, &failoverpb.PartCursor{Store: node.State.Store, Shard: shard})
-		if !failover.ContainsNode(nodes, node.ID) {
-			nodes = append(nodes, node)
+// attemptExport sets summary.ExportPath, unless it finds parts that the sources of their shards cannot read. An export
+// cannot take back the first lines of a transaction, so the next attempt then starts again, with other sources or limits.
+func (r *removedWritesCopier) attemptExport(options RemovedWritesOptions) error {
+	export, err := options.CreateExport(r.view.ClusterID, options.Generation)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	failedShards, err := r.copyShards(export)
+	for _, failed := range failedShards {
+		failed.shard.recordFailure(failed.endVersion)
+	}
+	if err != nil || len(failedShards) > 0 {
+		return err
+	}
+	for _, shard := range r.shards {
+		if shard.getSource().versionLimit != noVersionLimit {
+			r.summary.UnreadableShards = append(r.summary.UnreadableShards, shard.id)
 		}
 	}
-	nodes, err := r.coordinator.RunRead(r.view, nodes, r.makeRequest(cursors...))
-	for _, node := range nodes {
-		for _, part := range node.RemovedWrites.GetParts() {
-			if err := r.copyShard(node, part); err != nil {
-				return err
-			}
-			delete(r.holders, part.Shard)
-		}
-	}
+	r.summary.ExportPath, err = export.Commit(r.summary.checkComplete() == nil)
 	return err
 }
 
-// copyShard takes the first part from node. If no replica can read all parts, it copies the whole transactions of the
-// one that can read most.
-func (r *removedWritesCopier) copyShard(node failover.NodeResponse, firstPart *failoverpb.RemovedPart) error {
-	shard := firstPart.Shard
-	others := slices.DeleteFunc(slices.Clone(r.holders[shard]), func(other failover.NodeResponse) bool { return other.ID == node.ID })
-	best, bestEnd := node, base.Version(0)
-	for _, source := range append([]failover.NodeResponse{node}, others...) {
-		end, err := r.copyParts(source, shard, firstPart, noVersionLimit)
-		if err != nil || end == noVersionLimit {
-			return err
+// decodePart returns pieces that alias part.
+func (r *removedWritesCopier) decodePart(part *failoverpb.RemovedPart) ([]*command.Reapplication, error) {
+	pieces, err := decodePieces(part.Pieces)
+	for _, piece := range pieces {
+		if r.hasVersion3Plan {
+			convertVersion3Piece(piece, r.lastVersions[part.Shard])
 		}
-		if err := r.export.DiscardShard(base.ShardID(shard)); err != nil {
-			return err
-		}
-		firstPart = nil
-		if end > bestEnd {
-			best, bestEnd = source, end
+		if piece.Version == removal.UnknownLastVersion {
+			return nil, fmt.Errorf("shard=%d: a promotion below cluster version 4 needs its plan: %w", part.Shard, failoverpb.ErrNoPromotion)
 		}
 	}
-	r.summary.UnreadableShards = append(r.summary.UnreadableShards, shard)
-	end, err := r.copyParts(best, shard, nil, bestEnd)
-	if err == nil && end < bestEnd { // The damage has spread.
-		return r.export.DiscardShard(base.ShardID(shard))
-	}
-	return err
+	return pieces, err
 }
 
-// copyParts copies the transactions below the version limit. part is the first one, or nil. The transactions below end
-// are whole, which is noVersionLimit unless a part is unreadable.
-func (r *removedWritesCopier) copyParts(node failover.NodeResponse, shard uint32, part *failoverpb.RemovedPart, limit base.Version) (end base.Version, _ error) {
-	for cursor := (&failoverpb.PartCursor{Store: node.State.Store, Shard: shard}); ; cursor.PartIndex++ {
-		if part == nil {
-			answered, err := r.coordinator.RunRead(r.view, []failover.NodeResponse{node}, r.makeRequest(cursor))
-			if err != nil {
-				return 0, err
-			}
-			part = answered[0].RemovedWrites.Parts[0]
+func decodePieces(encoded [][]byte) (pieces []*command.Reapplication, err error) {
+	pieces = make([]*command.Reapplication, len(encoded))
+	for index, data := range encoded {
+		if pieces[index], err = command.DecodeRemovalPiece(data); err != nil {
+			return nil, err
 		}
-		for _, data := range part.Pieces {
-			piece, err := command.DecodeRemovalPiece(data)
-			if err != nil {
-				return 0, err
-			}
-			if r.hasVersion3Plan {
-				convertVersion3Piece(piece, r.lastVersions[shard])
-			}
-			if piece.Version == removal.UnknownLastVersion {
-				return 0, fmt.Errorf("shard=%d: a promotion below cluster version 4 needs its plan: %w", shard, failoverpb.ErrNoPromotion)
-			}
-			if end = piece.Version; end >= limit {
-				return end, nil
-			}
-			if err := r.export.WriteRemoval(base.ShardID(shard), piece); err != nil {
-				return 0, err
-			}
-		}
-		switch {
-		case part.Unreadable:
-			return end, nil
-		case !part.HasMore:
-			return noVersionLimit, nil
-		}
-		part = nil
 	}
+	return pieces, nil
 }
 
 // convertVersion3Piece takes a piece of a removal that version.V3 has left held. Its shard knows neither lastVersion nor

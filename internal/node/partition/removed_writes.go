@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/removal"
@@ -28,7 +29,8 @@ func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, don
 		return base.StoreID(cursor.Store) != p.identity.Store
 	})
 	var err error
-	env.SubmitFunc(p.environment, env.QueueHistory, func() { result.Parts, err = readRemovedParts(p.store, generation, cursors) }, func() {
+	readParts := func() { result.Parts, err = readRemovedParts(p.environment, p.store, generation, cursors) }
+	env.SubmitFunc(p.environment, env.QueueRemovedWrites, readParts, func() {
 		done(result, err)
 	})
 }
@@ -37,13 +39,15 @@ func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, don
 func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard base.ShardID, generation base.Generation) {
 	state, _ := store.GetShardState(shard)
 	removals, _ := store.GetRemovalState(shard) // This is at least as recent as state.
-	_, isStored := removals.FindSet(generation)
+	set, isStored := removals.FindSet(generation)
 	switch {
 	case state.Applied.IsLogOnly || state.Fault != kv.FaultNone || lineage.PrecedesGeneration(state.Applied.Term, generation):
 	case removals.IsRunning():
 		result.Progress += uint64(state.Applied.Index)
 	case isStored:
 		result.StoredShards = append(result.StoredShards, uint32(shard))
+		stored := &failoverpb.StoredRemoval{Term: uint64(state.Applied.Term), PartCount: uint32(set.PartCount)}
+		result.StoredRemovals = append(result.StoredRemovals, stored)
 	case slices.ContainsFunc(removal.ListPlannedSets(state.Applied.Config), func(set removal.Set) bool { return set.Generation == generation }):
 		result.ReleasedShards = append(result.ReleasedShards, uint32(shard))
 	default:
@@ -52,8 +56,13 @@ func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard b
 }
 
 // readRemovedParts returns a part for each of the first cursors, until their total size reaches that of one full page.
-func readRemovedParts(store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor) (parts []*failoverpb.RemovedPart, _ error) {
+// Before each, it gives its processor to other threads.
+func readRemovedParts(
+	environment env.Environment, store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor,
+) (parts []*failoverpb.RemovedPart, _ error) {
+	var yielder maintenance.Yielder
 	for totalSize := 0; len(parts) < len(cursors) && totalSize < failoverpb.MaxRemovalPageSize; {
+		yielder.YieldProcessor(environment, 0)
 		cursor := cursors[len(parts)]
 		var page kv.RemovalPage
 		view, err := store.OpenView(base.ShardID(cursor.Shard))

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/ops/agefile"
 	"github.com/puvela/twinkv/internal/storage/atomicfile"
+	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
 const (
@@ -23,11 +24,29 @@ const (
 	removalSuffix = ".jsonl"
 	// incompleteSuffix keeps an export that lacks some writes from being taken for the whole one.
 	incompleteSuffix = ".incomplete"
+	writebackSize    = 8 << 20
 )
 
-// WriteRemoval implements that method of promotion.RemovalExport.
+// WriteRemoval adds the next of the kv.RemovalPage.Pieces of shard.
 func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
+	return w.EncodePieces(shard, []*command.Reapplication{removed})()
+}
+
+// EncodePieces implements that method of promotion.RemovalExport.
+func (w *Writer) EncodePieces(shard base.ShardID, pieces []*command.Reapplication) (appendPieces func() error) {
+	encoder := lineEncoder{origin: w.origin}
 	var lines []line
+	for _, piece := range pieces {
+		lines = appendRemovalLines(lines[:0], piece)
+		for index := range lines {
+			encoder.addLine(shard, piece.Version, &lines[index])
+		}
+	}
+	return func() error { return w.addLines(&encoder) }
+}
+
+// appendRemovalLines takes empty lines, whose memory it reuses. The result aliases removed.
+func appendRemovalLines(lines []line, removed *command.Reapplication) []line {
 	indexesByVersion := map[base.Version]int{}
 	for index := range removed.Writes {
 		write := &removed.Writes[index]
@@ -51,7 +70,7 @@ func (w *Writer) WriteRemoval(shard base.ShardID, removed *command.Reapplication
 		lines[index].Command, lines[index].Unconditional, lines[index].Merged = removed.IsCommand, removed.IsUnconditional, removed.IsMerged
 		lines[index].Part = makePart(removed.Part)
 	}
-	return w.addLines(shard, removed.Version, lines...)
+	return lines
 }
 
 // Directory is where a command stores an export of removed writes. It implements promotion.ExportLocation.
@@ -107,57 +126,26 @@ func (d Directory) createRemovalFile(name string, origin Origin) (promotion.Remo
 	if err != nil {
 		return nil, err
 	}
-	f := &removalFile{file: file, path: path}
-	if f.output, err = d.Recipients.NewWriter(file); err == nil {
-		f.spool, err = newSpool(filepath.Dir(path))
-	}
+	output, err := d.Recipients.NewWriter(&writebackFile{file: file.File})
 	if err != nil {
 		file.Discard()
 		return nil, err
 	}
-	f.writer = NewWriter(f.spool, origin)
-	return f, nil
+	return &removalFile{Writer: NewWriter(output, origin), output: output, file: file, path: path}, nil
 }
 
 // removalFile implements promotion.RemovalExport.
 type removalFile struct {
-	// writer passes the lines of spooledShard to spool, and those reach output with the first line of another shard.
-	writer       *Writer
-	spool        *spool
-	spooledShard base.ShardID
-	output       io.WriteCloser
-	file         *atomicfile.File
-	path         string
-}
-
-func (f *removalFile) WriteRemoval(shard base.ShardID, removed *command.Reapplication) error {
-	if shard != f.spooledShard {
-		if err := f.moveSpool(f.output); err != nil {
-			return err
-		}
-		f.spooledShard = shard
-	}
-	return f.writer.WriteRemoval(shard, removed)
-}
-
-func (f *removalFile) moveSpool(destination io.Writer) error {
-	if err := f.writer.Flush(); err != nil {
-		return err
-	}
-	return f.spool.moveTo(destination)
-}
-
-func (f *removalFile) DiscardShard(shard base.ShardID) error {
-	if shard != f.spooledShard {
-		return nil
-	}
-	return f.moveSpool(io.Discard)
+	*Writer
+	output io.WriteCloser
+	file   *atomicfile.File
+	path   string
 }
 
 func (f *removalFile) GetPath() string { return f.path }
 
 func (f *removalFile) Commit(isComplete bool) (string, error) {
-	if err := errors.Join(f.moveSpool(f.output), f.output.Close()); err != nil {
+	if err := errors.Join(f.Flush(), f.output.Close()); err != nil {
 		return "", err
 	}
 	if isComplete {
@@ -166,7 +154,20 @@ func (f *removalFile) Commit(isComplete bool) (string, error) {
 	return f.path + incompleteSuffix, f.file.CommitAs(f.path+incompleteSuffix, exportMode)
 }
 
-func (f *removalFile) Close() {
-	_ = f.spool.file.Close() // Its content is no longer needed.
-	f.file.Discard()
+func (f *removalFile) Close() { f.file.Discard() }
+
+// writebackFile keeps the disk busy while the export grows, so that little remains for its sync.
+type writebackFile struct {
+	file *os.File
+	// The writeback of the first startedSize bytes has started.
+	size, startedSize int64
+}
+
+func (f *writebackFile) Write(data []byte) (int, error) {
+	size, err := f.file.Write(data)
+	if f.size += int64(size); f.size-f.startedSize >= writebackSize {
+		disk.StartWriteback(f.file, f.startedSize, f.size)
+		f.startedSize = f.size
+	}
+	return size, err
 }

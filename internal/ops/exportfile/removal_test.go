@@ -33,11 +33,9 @@ func TestOnlyCompleteExportHasPathOfReport(t *testing.T) {
 	for _, isComplete := range []bool{false, true} {
 		export, err := Directory{}.RecreateExport(plan)
 		require.NoError(t, err)
-		for _, shard := range []base.ShardID{0, 3} {
-			require.NoError(t, export.WriteRemoval(shard, unit))
+		for shard := range base.ShardID(2) {
+			require.NoError(t, export.EncodePieces(shard, []*command.Reapplication{unit})())
 		}
-		require.NoError(t, export.DiscardShard(3))
-		require.NoError(t, export.WriteRemoval(1, unit))
 		path, err := export.Commit(isComplete)
 		require.NoError(t, err)
 		require.Equal(t, isComplete, Directory{}.HasExport(plan))

@@ -3,9 +3,7 @@ package exportfile
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -148,17 +146,17 @@ func (l *line) estimateSize() int {
 	return size
 }
 
-// makeLine returns a line that shares no memory with write.
+// makeLine returns a line that aliases write.
 func makeLine(write *command.ExportedWrite) line {
 	result := line{Delete: write.Delete, Absent: write.IsAbsent, Version: write.Version, ExpiresAt: write.Expiry.GetTime(), TTL: write.Expiry.TTL}
 	if result.Update = write.IsUpdate; len(write.Key) == 0 {
 		return result
 	}
 	if write.IsCondition {
-		result.ConditionKey, result.BinaryConditionKey = jsonapi.EncodeBytes(bytes.Clone(write.Key))
+		result.ConditionKey, result.BinaryConditionKey = jsonapi.EncodeBytes(write.Key)
 		return result
 	}
-	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Key))
+	result.Key.Text, result.Key.Binary = jsonapi.EncodeBytes(write.Key)
 	if delta := write.Delta; delta != nil {
 		result.Add, result.Commutative, result.HadTTL = new(delta.Amount), write.IsCommutative, write.HadTTL
 		result.Min, result.Max = delta.GetBounds()
@@ -166,14 +164,14 @@ func makeLine(write *command.ExportedWrite) line {
 	result.ExpiryOf, result.ValueUnknown = expiryOriginNames[write.ExpiryOrigin], write.IsValueUnknown
 	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
 	if hasUnknownSum := write.Delta != nil && len(write.Value) == 0; !write.Delete && !hasUnknownSum {
-		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(bytes.Clone(write.Value))
+		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(write.Value)
 	}
 	return result
 }
 
 func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command.Counters) {
 	if len(requestID) > 0 {
-		l.RequestID, l.BinaryRequestID = jsonapi.EncodeBytes(bytes.Clone(requestID))
+		l.RequestID, l.BinaryRequestID = jsonapi.EncodeBytes(requestID)
 		l.Fingerprint, l.Counters = fingerprint, counters.ListValues()
 	}
 }
@@ -183,18 +181,25 @@ type Writer struct {
 	output *bufio.Writer
 	origin Origin
 	// pending are the lines of transaction in shard, whose number is not known yet.
-	pending     []line
+	pending     []encodedLine
 	pendingSize int
 	shard       base.ShardID
 	transaction base.Version
 	part        part
+	// position is a buffer for appendPosition.
+	position []byte
+	// dropped is the encoder of WriteDropped.
+	dropped lineEncoder
 	// lastTransactions has the last finished one of each shard that is no part.
 	lastTransactions map[base.ShardID]base.Version
 }
 
 // NewWriter returns a Writer on which the caller must call Flush.
 func NewWriter(output io.Writer, origin Origin) *Writer {
-	return &Writer{output: bufio.NewWriterSize(output, 1<<20), origin: origin, lastTransactions: map[base.ShardID]base.Version{}}
+	return &Writer{
+		output: bufio.NewWriterSize(output, 1<<20), origin: origin, dropped: lineEncoder{origin: origin},
+		lastTransactions: map[base.ShardID]base.Version{},
+	}
 }
 
 // WriteDropped adds a write from reconcile.ExportWrites.
@@ -214,34 +219,41 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 	if write.Rules.IsDroppedDiscard() {
 		next.Discard = &discard{time.UnixMilli(write.Discard.UnixMilli).UTC(), write.Discard.Actor, write.Discard.Reason}
 	}
-	return w.addLines(write.Shard, write.Transaction, next)
+	w.dropped.lines, w.dropped.err = w.dropped.lines[:0], nil
+	w.dropped.addLine(write.Shard, write.Transaction, &next)
+	return w.addLines(&w.dropped)
 }
 
-// addLines continues the previous transaction if shard, transaction and the part are the same.
-func (w *Writer) addLines(shard base.ShardID, transaction base.Version, lines ...line) error {
-	for index := range lines {
-		if isSame := shard == w.shard && transaction == w.transaction && lines[index].Part == w.part; !isSame || w.pendingSize > maxResidentSize {
+// addLines continues the previous transaction with each line of encoder whose shard, transaction and part are the same.
+func (w *Writer) addLines(encoder *lineEncoder) error {
+	if encoder.err != nil {
+		return encoder.err
+	}
+	for index := range encoder.lines {
+		next := &encoder.lines[index]
+		if isSame := next.shard == w.shard && next.transaction == w.transaction && next.part == w.part; !isSame || w.pendingSize > maxResidentSize {
 			if err := w.encodePending(isSame); err != nil {
 				return err
 			}
 		}
-		w.shard, w.transaction, w.part, w.pending = shard, transaction, lines[index].Part, append(w.pending, lines[index])
-		w.pendingSize += lines[index].estimateSize()
+		w.shard, w.transaction, w.part, w.pending = next.shard, next.transaction, next.part, append(w.pending, *next)
+		w.pendingSize += next.estimatedSize
 	}
 	return nil
 }
 
 func (w *Writer) encodePending(isContinued bool) error {
-	encoder := json.NewEncoder(w.output)
-	encoder.SetEscapeHTML(false)
-	for _, next := range w.pending {
-		next.Shard, next.Transaction, next.Origin = w.shard, w.transaction, w.origin
-		next.LineCount, next.Continued = len(w.pending), isContinued
-		if previous := w.lastTransactions[w.shard]; previous < w.transaction && w.part == (part{}) {
-			next.Previous = previous
-		}
-		if err := encoder.Encode(next); err != nil {
-			return err
+	var previous base.Version
+	if last := w.lastTransactions[w.shard]; last < w.transaction && w.part == (part{}) {
+		previous = last
+	}
+	w.position = appendPosition(w.position[:0], len(w.pending), isContinued, previous)
+	for index := range w.pending {
+		next := &w.pending[index]
+		for _, text := range [...][]byte{next.text[:next.positionOffset], w.position, next.text[next.positionOffset:]} {
+			if _, err := w.output.Write(text); err != nil {
+				return err
+			}
 		}
 	}
 	if !isContinued && len(w.pending) > 0 && w.part == (part{}) {

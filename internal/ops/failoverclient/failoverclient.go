@@ -47,16 +47,21 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 type grpcCaller struct {
 	ctx       context.Context
 	endpoints rpc.Endpoints
-	// idleConnections has, by address, those whose last request has reapplied commands. A run sends thousands of those.
+	// idleConnections has, by address, those whose last request satisfies reusesConnection.
 	mutex           sync.Mutex
 	idleConnections map[string][]*grpc.ClientConn
+}
+
+// reusesConnection reports whether one run sends thousands of requests of this kind.
+func reusesConnection(request *failoverpb.Request) bool {
+	return request.GetReapply() != nil || request.IsRemovedPartRead()
 }
 
 // takeConnection dials again for any other request, which must not wait for the backoff of a node that has restarted.
 func (c *grpcCaller) takeConnection(address string, request *failoverpb.Request) (*grpc.ClientConn, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if idle := c.idleConnections[address]; len(idle) > 0 && request.GetReapply() != nil {
+	if idle := c.idleConnections[address]; len(idle) > 0 && reusesConnection(request) {
 		c.idleConnections[address] = idle[1:]
 		return idle[0], nil
 	}
@@ -114,7 +119,7 @@ func (c *grpcCaller) callNode(ctx context.Context, address string, request *fail
 		return failoverpb.Reply{Err: fmt.Errorf("%w: %w", failover.ErrAddressRefused, err)}
 	}
 	response, err := failoverpb.NewRecoveryClient(connection).Execute(ctx, request)
-	c.releaseConnection(address, connection, err == nil && request.GetReapply() != nil)
+	c.releaseConnection(address, connection, err == nil && reusesConnection(request))
 	if status.Code(err) == codes.PermissionDenied {
 		return failoverpb.Reply{Err: fmt.Errorf("%w: %s", failover.ErrForbidden, status.Convert(err).Message())}
 	}

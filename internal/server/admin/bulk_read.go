@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/puvela/twinkv/internal/node"
 )
 
 // minChargedWork is the processor time that a read of a whole shard accumulates before it asks the node for its pause.
@@ -25,7 +27,12 @@ func (e *shardExport) yieldToWrites() error {
 		return nil
 	}
 	e.chargedTime += workDuration
-	pause, err := awaitResult(ctx, e.service.thread, func(done func(time.Duration)) { done(e.service.node.ChargeBulkRead(workDuration)) })
+	return pauseBulkRead(ctx, e.service.thread, e.service.node, workDuration)
+}
+
+// pauseBulkRead charges workDuration to the bulk reads of storageNode, and waits for the pause that follows from it.
+func pauseBulkRead(ctx context.Context, thread Thread, storageNode *node.Node, workDuration time.Duration) error {
+	pause, err := awaitResult(ctx, thread, func(done func(time.Duration)) { done(storageNode.ChargeBulkRead(workDuration)) })
 	if err != nil || pause == 0 {
 		return err
 	}

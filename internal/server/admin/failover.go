@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/peer"
@@ -12,6 +13,12 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/node"
+)
+
+// These are the measured costs of an export of removed writes at a node (journal/design/removed-writes-export.md).
+const (
+	removedByteDuration  = 2 * time.Nanosecond
+	removedPieceDuration = 2 * time.Microsecond
 )
 
 // failoverService serves a node's participant.Participant.
@@ -26,7 +33,7 @@ type failoverService struct {
 func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Request) (*failoverpb.Response, error) {
 	// The operator's name in a request is the caller's own statement. This name is authenticated.
 	request.Certificate = security.GetGRPCCaller(ctx).GetName()
-	isRead := request.GetRead() != nil || request.GetSurvey() != nil || request.GetReadChanges() != nil
+	isRead := request.GetRead() != nil || request.GetSurvey() != nil || request.GetReadChanges() != nil || request.IsRemovedPartRead()
 	if message := request.ProtoReflect(); request.Step != nil && !isRead {
 		caller, _ := peer.FromContext(ctx)
 		s.logger.Info("received a recovery step", "step",
@@ -46,5 +53,18 @@ func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Reque
 	if reply.Err != nil {
 		return nil, status.Error(codes.FailedPrecondition, reply.Err.Error())
 	}
+	if request.IsRemovedPartRead() {
+		if err := pauseBulkRead(ctx, s.thread, s.node, estimateReadDuration(reply.Response.RemovedWrites)); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
 	return reply.Response, nil
+}
+
+// estimateReadDuration returns the processor time of reading and sending the parts of result, which several threads share.
+func estimateReadDuration(result *failoverpb.RemovedWrites) (duration time.Duration) {
+	for _, part := range result.GetParts() {
+		duration += time.Duration(part.ComputeSize())*removedByteDuration + time.Duration(len(part.Pieces))*removedPieceDuration
+	}
+	return duration
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"runtime"
 	"unsafe"
 
@@ -29,8 +30,10 @@ func (f *directoryFile) Prefetch(offset, size int64) {
 	}
 }
 
+func (f *directoryFile) StartWriteback(start, end int64) { StartWriteback(f.File, start, end) }
+
 // StartWriteback does not wait, so it consumes no write error. Sync still reports that.
-func (f *directoryFile) StartWriteback(start, end int64) {
+func StartWriteback(file *os.File, start, end int64) {
 	start -= start % BlockSize
-	_ = unix.SyncFileRange(int(f.Fd()), start, end-end%BlockSize-start, unix.SYNC_FILE_RANGE_WRITE)
+	_ = unix.SyncFileRange(int(file.Fd()), start, end-end%BlockSize-start, unix.SYNC_FILE_RANGE_WRITE)
 }
