@@ -530,7 +530,14 @@ func DecodeStoredReapplication(data []byte) (*Reapplication, error) {
 }
 
 // EncodeRemovalPiece encodes a part of the export of a consistent promotion.
-func EncodeRemovalPiece(piece Reapplication) []byte { return AppendStoredReapplication(nil, &piece) }
+func EncodeRemovalPiece(piece Reapplication) []byte {
+	const likelyHeaderSize, likelyItemSize = 64, 48
+	size := likelyHeaderSize + likelyItemSize*(len(piece.Writes)+len(piece.Requests))
+	for index := range piece.Writes {
+		size += len(piece.Writes[index].Key) + len(piece.Writes[index].Value)
+	}
+	return AppendStoredReapplication(make([]byte, 0, size), &piece)
+}
 
 // DecodeRemovalPiece is the inverse of EncodeRemovalPiece. Every byte slice aliases data.
 func DecodeRemovalPiece(data []byte) (*Reapplication, error) {

@@ -526,8 +526,10 @@ type RemovedWrites struct {
 	Parts []*RemovedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	// An element for each of stored_shards. A node of cluster version 5 omits them.
 	StoredRemovals []*StoredRemoval `protobuf:"bytes,6,rep,name=stored_removals,json=storedRemovals,proto3" json:"stored_removals,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sum of kv.RemovalPage.Size over parts, which measures the work of reading them.
+	PartsSize     uint64 `protobuf:"varint,7,opt,name=parts_size,json=partsSize,proto3" json:"parts_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemovedWrites) Reset() {
@@ -600,6 +602,13 @@ func (x *RemovedWrites) GetStoredRemovals() []*StoredRemoval {
 		return x.StoredRemovals
 	}
 	return nil
+}
+
+func (x *RemovedWrites) GetPartsSize() uint64 {
+	if x != nil {
+		return x.PartsSize
+	}
+	return 0
 }
 
 type StoredRemoval struct {
@@ -783,14 +792,16 @@ const file_internal_failover_failoverpb_removal_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"part_index\x18\x03 \x01(\rR\tpartIndex\"\xa3\x02\n" +
+	"part_index\x18\x03 \x01(\rR\tpartIndex\"\xc2\x02\n" +
 	"\rRemovedWrites\x12#\n" +
 	"\rstored_shards\x18\x01 \x03(\rR\fstoredShards\x12'\n" +
 	"\x0freleased_shards\x18\x02 \x03(\rR\x0ereleasedShards\x12+\n" +
 	"\x11unaffected_shards\x18\x03 \x03(\rR\x10unaffectedShards\x12\x1a\n" +
 	"\bprogress\x18\x04 \x01(\x04R\bprogress\x122\n" +
 	"\x05parts\x18\x05 \x03(\v2\x1c.twinkv.recovery.RemovedPartR\x05parts\x12G\n" +
-	"\x0fstored_removals\x18\x06 \x03(\v2\x1e.twinkv.recovery.StoredRemovalR\x0estoredRemovals\"B\n" +
+	"\x0fstored_removals\x18\x06 \x03(\v2\x1e.twinkv.recovery.StoredRemovalR\x0estoredRemovals\x12\x1d\n" +
+	"\n" +
+	"parts_size\x18\a \x01(\x04R\tpartsSize\"B\n" +
 	"\rStoredRemoval\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +

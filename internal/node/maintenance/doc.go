@@ -23,7 +23,7 @@
 //     rate is 256 MiB/s when loaded, and 1 GiB/s when idle. For images, the required rate is its part of a repair.
 //   - Membership steps for third voters have a required rate of 420 a second. The optional rate is one for each led shard
 //     in 1.6 s, and at most 1,280 a second when loaded. A source sends a joining third voter its entries without pacing.
-//   - Backups and exports get at least an eighth of a processor, and up to a quarter when loaded.
+//   - Backups and exports, also of removed writes, get at least an eighth of a processor, and up to a quarter when loaded.
 //   - Large pages of snapshot scans get at least 1/32 of a processor, and those of other reads an eighth. Both get up to an
 //     eighth when loaded. These reads and backups have no limit on an idle node.
 //

@@ -15,6 +15,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/removal"
 )
 
+// yieldIntervalSize is about a millisecond of reading removed writes.
+const yieldIntervalSize = 256 << 10
+
 // ReadRemovedWrites implements that method of participant.Host. Stored writes never change, so any replica may answer.
 func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, done func(*failoverpb.RemovedWrites, error)) {
 	result, generation := &failoverpb.RemovedWrites{}, base.Generation(request.GetGeneration())
@@ -29,7 +32,7 @@ func (p *Partition) ReadRemovedWrites(request *failoverpb.ReadRemovedWrites, don
 		return base.StoreID(cursor.Store) != p.identity.Store
 	})
 	var err error
-	readParts := func() { result.Parts, err = readRemovedParts(p.environment, p.store, generation, cursors) }
+	readParts := func() { err = addRemovedParts(result, p.environment, p.store, generation, cursors) }
 	env.SubmitFunc(p.environment, env.QueueRemovedWrites, readParts, func() {
 		done(result, err)
 	})
@@ -55,15 +58,18 @@ func addRemovalStatus(result *failoverpb.RemovedWrites, store *kv.Store, shard b
 	}
 }
 
-// readRemovedParts returns a part for each of the first cursors, until their total size reaches that of one full page.
-// Before each, it gives its processor to other threads.
-func readRemovedParts(
-	environment env.Environment, store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor,
-) (parts []*failoverpb.RemovedPart, _ error) {
+// addRemovedParts adds a part for each of the first cursors, until their total size reaches that of one full page. After
+// each yieldIntervalSize, it gives its processor to other threads.
+func addRemovedParts(
+	result *failoverpb.RemovedWrites, environment env.Environment, store *kv.Store, generation base.Generation, cursors []*failoverpb.PartCursor,
+) error {
 	var yielder maintenance.Yielder
-	for totalSize := 0; len(parts) < len(cursors) && totalSize < failoverpb.MaxRemovalPageSize; {
-		yielder.YieldProcessor(environment, 0)
-		cursor := cursors[len(parts)]
+	for yieldSize := uint64(0); len(result.Parts) < len(cursors) && result.PartsSize < failoverpb.MaxRemovalPageSize; {
+		if result.PartsSize >= yieldSize {
+			yielder.YieldProcessor(environment, 0)
+			yieldSize = result.PartsSize + yieldIntervalSize
+		}
+		cursor := cursors[len(result.Parts)]
 		var page kv.RemovalPage
 		view, err := store.OpenView(base.ShardID(cursor.Shard))
 		if err == nil {
@@ -72,10 +78,10 @@ func readRemovedParts(
 		}
 		isUnreadable := errors.Is(err, kv.ErrCorrupt) || errors.Is(err, kv.ErrRemovedWriteLost)
 		if err != nil && !isUnreadable {
-			return nil, fmt.Errorf("read the removed writes of shard=%d: %w", cursor.Shard, err)
+			return fmt.Errorf("read the removed writes of shard=%d: %w", cursor.Shard, err)
 		}
-		parts = append(parts, &failoverpb.RemovedPart{Shard: cursor.Shard, Pieces: page.EncodePieces(), HasMore: page.HasMore, Unreadable: isUnreadable})
-		totalSize += page.Size
+		part := &failoverpb.RemovedPart{Shard: cursor.Shard, Pieces: page.EncodePieces(), HasMore: page.HasMore, Unreadable: isUnreadable}
+		result.Parts, result.PartsSize = append(result.Parts, part), result.PartsSize+uint64(page.Size)
 	}
-	return parts, nil
+	return nil
 }

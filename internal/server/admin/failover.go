@@ -13,12 +13,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/node"
-)
-
-// These are the measured costs of an export of removed writes at a node (journal/design/removed-writes-export.md).
-const (
-	removedByteDuration  = 2 * time.Nanosecond
-	removedPieceDuration = 2 * time.Microsecond
+	"github.com/puvela/twinkv/internal/node/maintenance"
 )
 
 // failoverService serves a node's participant.Participant.
@@ -53,18 +48,11 @@ func (s *failoverService) Execute(ctx context.Context, request *failoverpb.Reque
 	if reply.Err != nil {
 		return nil, status.Error(codes.FailedPrecondition, reply.Err.Error())
 	}
-	if request.IsRemovedPartRead() {
-		if err := pauseBulkRead(ctx, s.thread, s.node, estimateReadDuration(reply.Response.RemovedWrites)); err != nil {
+	if size := reply.Response.GetRemovedWrites().GetPartsSize(); size > 0 { // The caller has few requests in flight, so this paces it.
+		workDuration := time.Duration(size) * time.Second / time.Duration(maintenance.ProcessorRate)
+		if err := pauseBulkRead(ctx, s.thread, s.node, workDuration); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 	}
 	return reply.Response, nil
-}
-
-// estimateReadDuration returns the processor time of reading and sending the parts of result, which several threads share.
-func estimateReadDuration(result *failoverpb.RemovedWrites) (duration time.Duration) {
-	for _, part := range result.GetParts() {
-		duration += time.Duration(part.ComputeSize())*removedByteDuration + time.Duration(len(part.Pieces))*removedPieceDuration
-	}
-	return duration
 }

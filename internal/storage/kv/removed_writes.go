@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -94,14 +96,39 @@ func (s *Image) ReadRemovedPart(generation base.Generation, partIndex int) (page
 		return page, s.damage.observeError(s.record.Shard, schema.MakeRecordError(prefix))
 	}
 	page = RemovalPage{Pieces: pieces, Size: len(list) + RemovalItemSize*len(puts), HasMore: partIndex+1 < set.PartCount}
+	scannedCount := s.scanRemovedValues(prefix, puts)
 	for index, put := range puts {
-		if put.Value, err = s.readRemovedRecord(prefix, index+1); err != nil {
+		if index >= scannedCount {
+			put.Value, err = s.readRemovedRecord(prefix, index+1)
+		}
+		if err != nil {
 			page.Pieces = pieces[:put.pieceIndex+1]
 			return page, err
 		}
 		page.Size += len(put.Value)
 	}
 	return page, nil
+}
+
+// scanRemovedValues sets the values of the first count of puts. A scan reads each block of the index once, and requests the
+// bodies from the disk concurrently. It stops at any fault, which a point read then attributes to one record.
+func (s *Image) scanRemovedValues(partPrefix []byte, puts []removedPut) (count int) {
+	if len(puts) == 0 {
+		return 0
+	}
+	makeKey := func(index int) []byte { return binary.BigEndian.AppendUint32(slices.Clip(partPrefix), uint32(index)) }
+	_ = s.view.ScanRecords(makeKey(1), makeKey(len(puts)+1), func(cursor engine.Cursor) bool {
+		key := cursor.GetKey()
+		stored, readError := cursor.ReadValue()
+		value, decodeError := schema.DecodeValue(key, stored)
+		if readError != nil || decodeError != nil || binary.BigEndian.Uint32(key[len(key)-4:]) != uint32(count+1) {
+			return false
+		}
+		puts[count].Value = bytes.Clone(value.Body)
+		count++
+		return true
+	})
+	return count
 }
 
 func (s *Image) readRemovedRecord(partPrefix []byte, index int) (body []byte, _ error) {

@@ -10,6 +10,9 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
@@ -223,6 +226,30 @@ func TestRemovedWritesAreExportedFromIntactReplica(t *testing.T) {
 			l.CheckResult()
 		})
 	}
+}
+
+// Removals are planned on env.QueueHistory, and the promotion record grows with the number of shards.
+func TestPartReadsAvoidRemovalQueueAndPromotionRecord(t *testing.T) {
+	simtest.RunUnevenScenario(t, func(u *simtest.UnevenCluster) {
+		l := simtest.PrepareLargeRemoval(u)
+		l.PromoteWithoutExport()
+		u.RunFor(10 * time.Second)
+		replica, coordinator := l.ListReplicas()[0], u.NewCoordinator(nil)
+		view, err := coordinator.ProbeCluster()
+		require.NoError(t, err)
+		state := view.States[replica.Spec.ID]
+		require.NotNil(t, state.Promotion)
+		replica.HungQueues[env.QueueHistory] = true
+		step := &failoverpb.ReadRemovedWrites{Generation: 2, Cursors: []*failoverpb.PartCursor{{Store: state.Store, Shard: uint32(u.CurrentShard)}}}
+		answered, err := coordinator.RunRead(view, []failover.NodeResponse{{Node: replica.Spec, State: state}},
+			&failoverpb.Request{Step: &failoverpb.Request_ReadRemovedWrites{ReadRemovedWrites: step}})
+		require.NoError(t, err)
+		require.Len(t, answered[0].RemovedWrites.Parts, 1)
+		require.Positive(t, answered[0].RemovedWrites.PartsSize)
+		require.Nil(t, answered[0].State.Promotion)
+		replica.Kill()
+		replica.Start()
+	})
 }
 
 func TestSalvageOfRemovedWriteKeepsEarlierTransactions(t *testing.T) {
