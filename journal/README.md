@@ -111,6 +111,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Each write crosses the link once](design/relay.md)
 - [Removing a large shard's writes](design/removal-in-steps.md)
 - [Removed writes stay in the shard](design/removed-writes.md)
+- [The export of removed writes is a pipeline](design/removed-writes-export.md)
 - [Repair at real size](design/repair.md)
 - [The clock that expires request IDs](design/request-id-clock.md)
 - [Writes before other work](design/request-priority.md)

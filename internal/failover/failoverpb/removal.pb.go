@@ -524,7 +524,7 @@ type RemovedWrites struct {
 	Progress uint64 `protobuf:"varint,4,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The parts at the first cursors of this store.
 	Parts []*RemovedPart `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	// An element for each of stored_shards. A node of cluster version 5 omits them.
+	// An element for each of stored_shards. They exist from cluster version 6 on, which the export requires.
 	StoredRemovals []*StoredRemoval `protobuf:"bytes,6,rep,name=stored_removals,json=storedRemovals,proto3" json:"stored_removals,omitempty"`
 	// The sum of kv.RemovalPage.Size over parts, which measures the work of reading them.
 	PartsSize     uint64 `protobuf:"varint,7,opt,name=parts_size,json=partsSize,proto3" json:"parts_size,omitempty"`

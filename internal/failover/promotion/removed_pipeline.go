@@ -54,8 +54,8 @@ type encodedPart struct {
 	partID
 	appendPieces func() error
 	// lastVersion is that of the last piece, or of the first one that has reached the limit. It is zero without a piece.
-	lastVersion           base.Version
-	hasMore, isUnreadable bool
+	lastVersion  base.Version
+	isUnreadable bool
 }
 
 // copyShards returns the shards of which export has only a beginning, because their sources cannot read a part.
@@ -110,7 +110,7 @@ func (p *partPipeline) appendBatch(batch partBatch, parts []encodedPart) (err er
 				return err
 			}
 		}
-		if err := p.appendPart(batch.nodeIndex, parts[0]); err != nil {
+		if err := p.appendPart(&parts[0]); err != nil {
 			return err
 		}
 		parts[0], parts = encodedPart{}, parts[1:]
@@ -118,30 +118,20 @@ func (p *partPipeline) appendBatch(batch partBatch, parts []encodedPart) (err er
 	return nil
 }
 
-// appendPart also copies the following parts if the source has not listed those.
-func (p *partPipeline) appendPart(nodeIndex int, part encodedPart) error {
+func (p *partPipeline) appendPart(part *encodedPart) error {
 	if part.shard != p.current.shard {
 		p.current = shardProgress{shard: part.shard}
 	}
-	for !p.current.isEnded {
-		if err := part.appendPieces(); err != nil {
-			return err
-		}
-		p.current.endVersion = cmp.Or(part.lastVersion, p.current.endVersion)
-		hasReachedLimit := p.current.endVersion >= part.shard.getSource().versionLimit
-		if p.current.isEnded = hasReachedLimit || part.isUnreadable; part.isUnreadable && !hasReachedLimit {
-			p.failedShards = append(p.failedShards, p.current)
-		}
-		if p.current.isEnded || !part.isLast() || !part.hasMore {
-			break
-		}
-		following, err := p.encodeParts(nodeIndex, []partID{{part.shard, part.index + 1}})
-		if err != nil {
-			return err
-		}
-		part = following[0]
+	if p.current.isEnded {
+		return nil
 	}
-	return nil
+	p.current.endVersion = cmp.Or(part.lastVersion, p.current.endVersion)
+	hasReachedLimit := p.current.endVersion >= part.shard.getSource().versionLimit
+	p.current.isEnded = hasReachedLimit || part.isUnreadable
+	if part.isUnreadable && !hasReachedLimit {
+		p.failedShards = append(p.failedShards, p.current)
+	}
+	return part.appendPieces()
 }
 
 // encodeParts returns one or more of the first of ids.
@@ -202,6 +192,10 @@ func (p *partPipeline) replaceUnreadablePart(failedNodeIndex int, id partID, par
 }
 
 func (p *partPipeline) encodePart(id partID, part *failoverpb.RemovedPart) (encodedPart, error) {
+	if part.Shard != id.shard.id || !part.Unreadable && part.HasMore == id.isLast() {
+		return encodedPart{}, fmt.Errorf("%w: part index=%d has shard=%d and has_more=%t, expected shard=%d with %d parts",
+			failover.ErrSurvivorLost, id.index, part.Shard, part.HasMore, id.shard.id, id.shard.getSource().partCount)
+	}
 	if size := part.ComputeSize(); id.isLast() {
 		p.mutex.Lock()
 		p.schedule.observeLastPart(size)
@@ -211,7 +205,7 @@ func (p *partPipeline) encodePart(id partID, part *failoverpb.RemovedPart) (enco
 	if err != nil {
 		return encodedPart{}, err
 	}
-	encoded := encodedPart{partID: id, hasMore: part.HasMore, isUnreadable: part.Unreadable}
+	encoded := encodedPart{partID: id, isUnreadable: part.Unreadable}
 	reachesLimit := func(piece *command.Reapplication) bool { return piece.Version >= id.shard.getSource().versionLimit }
 	if index := slices.IndexFunc(pieces, reachesLimit); index >= 0 {
 		encoded.lastVersion, pieces = pieces[index].Version, pieces[:index]

@@ -48,7 +48,6 @@ func (r *testReplica) readPart(partIndex int) *failoverpb.RemovedPart {
 
 type testNode struct {
 	replicas                           map[uint32]*testReplica
-	isVersion5                         bool
 	latency                            time.Duration
 	maxPartCount                       int
 	runningCount, partCount, partLimit int
@@ -134,9 +133,7 @@ func (s *testSite) runExport(shardCount int, isConcurrent bool) (*RemovedWritesS
 			if replica := node.replicas[shard]; replica != nil {
 				listing.StoredShards = append(listing.StoredShards, shard)
 				stored := &failoverpb.StoredRemoval{Term: uint64(replica.piecesPerPart), PartCount: uint32(replica.countParts())}
-				if !node.isVersion5 {
-					listing.StoredRemovals = append(listing.StoredRemovals, stored)
-				}
+				listing.StoredRemovals = append(listing.StoredRemovals, stored)
 			}
 		}
 		response := failover.NodeResponse{Node: topology.Node{ID: base.NodeID(index)}, State: &failoverpb.NodeState{}, RemovedWrites: listing}
@@ -175,7 +172,7 @@ func (s *testSite) addRandomShard(random *rand.Rand, shard int, damageChance flo
 	return pieces, readableCount
 }
 
-// Replicas differ in their release, their parts, their damage, their latency and the size of their responses.
+// Replicas differ in their parts, their damage, their latency and the size of their responses.
 func TestExportHasWholeTransactionsOfEachShardInOrder(t *testing.T) {
 	for seed := range uint64(300) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -188,7 +185,7 @@ func checkRandomExport(t *testing.T, random *rand.Rand) {
 	site, shardCount, damageChance := &testSite{t: t}, 1+random.IntN(80), []float64{0, 0.05, 0.7}[random.IntN(3)]
 	site.addNodes(3 + random.IntN(4))
 	for _, node := range site.nodes {
-		node.isVersion5, node.latency, node.maxPartCount = random.IntN(4) == 0, time.Duration(random.IntN(1000)), 1+random.IntN(10)
+		node.latency, node.maxPartCount = time.Duration(random.IntN(1000)), 1+random.IntN(10)
 	}
 	stored, readableCounts := make([][]testPiece, shardCount), make([]int, shardCount)
 	for shard := range shardCount {

@@ -23,9 +23,8 @@ const (
 type partSource struct {
 	// nodeIndexes refer to removedWritesCopier.nodes.
 	nodeIndexes []int
-	// term is zero for a node of version.V5. That is a source by itself, and may have more than partCount parts.
-	term      uint64
-	partCount uint32
+	term        uint64
+	partCount   uint32
 	// versionLimit is noVersionLimit, unless a part has been unreadable. The transactions below it were whole.
 	versionLimit base.Version
 }
@@ -45,36 +44,27 @@ func (s *storedShard) recordFailure(endVersion base.Version) {
 }
 
 func (s *storedShard) addReplica(nodeIndex int, stored *failoverpb.StoredRemoval) {
-	partCount := max(stored.GetPartCount(), 1)
+	partCount := max(stored.PartCount, 1) // An abandoned removal has none, and reads as one.
 	for _, source := range s.sources {
-		if source.term != 0 && source.term == stored.GetTerm() && source.partCount == partCount {
+		if source.term == stored.Term && source.partCount == partCount {
 			source.nodeIndexes = append(source.nodeIndexes, nodeIndex)
 			return
 		}
 	}
-	s.sources = append(s.sources, &partSource{[]int{nodeIndex}, stored.GetTerm(), partCount, noVersionLimit})
+	s.sources = append(s.sources, &partSource{[]int{nodeIndex}, stored.Term, partCount, noVersionLimit})
 }
 
 // listStoredShards takes the responses to a failoverpb.ReadRemovedWrites without cursors.
 func listStoredShards(nodes []failover.NodeResponse) map[uint32]*storedShard {
 	shardsByID := map[uint32]*storedShard{}
-	var shards []*storedShard
 	for nodeIndex, node := range nodes {
-		for index, id := range node.RemovedWrites.GetStoredShards() {
+		for index, stored := range node.RemovedWrites.GetStoredRemovals() {
+			id := node.RemovedWrites.StoredShards[index]
 			if shardsByID[id] == nil {
 				shardsByID[id] = &storedShard{id: id}
-				shards = append(shards, shardsByID[id])
-			}
-			var stored *failoverpb.StoredRemoval
-			if index < len(node.RemovedWrites.StoredRemovals) {
-				stored = node.RemovedWrites.StoredRemovals[index]
 			}
 			shardsByID[id].addReplica(nodeIndex, stored)
 		}
-	}
-	for _, shard := range shards { // Otherwise the first nodes would be the source of most shards.
-		index := int(shard.id) % len(shard.sources)
-		shard.sources[0], shard.sources[index] = shard.sources[index], shard.sources[0]
 	}
 	return shardsByID
 }
@@ -85,7 +75,6 @@ type partID struct {
 	index uint32
 }
 
-// isLast reports whether the source has listed no later part.
 func (p partID) isLast() bool { return p.index+1 >= p.shard.getSource().partCount }
 
 // partBatch is one request.

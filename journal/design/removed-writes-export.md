@@ -1,0 +1,37 @@
+# The export of removed writes is a pipeline
+
+This analysis is model-labelled.
+
+## Problem
+
+After a consistent promotion on 30 machines with 20,000 shards, `dr promote` exported 7.4 GB in about 170 s. An independent test found that one goroutine did everything in turn. Reading the code and two profiles showed more:
+
+- Each response repeated the promotion record, which has the versions of every affected shard, and each request dialed a new connection.
+- A shard with several parts cost a round trip for each, while all other nodes waited.
+- `encoding/json` took every line, which was then encrypted into a spool file, decrypted and copied.
+- A node read each value with a point read, on the queue that plans removals, and without any pacing.
+
+## Design
+
+Sixteen workers each take a batch of about 2 MiB, read it from one node, encode it, and append it after the previous batch. The lines of a shard therefore stay consecutive, and are the same bytes as before. Only the order of the shards differs.
+
+| Question | Options | Choice |
+|---|---|---|
+| The unit of work | A shard for each worker needs a spool, and leaves a hot shard on one core | Parts. The listing of a node has the part count of each shard |
+| `line_count`, `continued` and `previous` depend on other parts | Encode in the sequential stage, or leave a gap | A gap. That stage only copies, encrypts and writes |
+| Which replicas may share a shard | Any, but a new leader divides the writes differently, and a replica of an abandoned log may still answer | Those with the same applied term. They also replace each other's unreadable parts |
+| A part that no such replica can read, after earlier parts are in an encrypted file | Keep the spool for every byte, or start the file again | Start again, with another source or a version limit. One pass finds all such shards, so damage usually doubles the time. The survey does the same |
+| The load on the nodes | A pause for each request, or the budget of backups | That budget: an eighth to a quarter of a processor while the node applies writes. The reads have their own queue, and yield their processor |
+
+A node has at most three requests in flight, because its participant queues only eight. The file's writeback starts as it grows, so the final sync has little left. An interrupted export leaves no file under its name, and starts again, as before.
+
+## Measurements
+
+`dr reconcile removed` on one machine, with four surviving nodes, 2,000 shards and 500,000 removed writes of 1,000 bytes (0.85 GB). The data and the export were on tmpfs. The releases ran alternately, at a load average of 75 to 90 on 18 cores.
+
+| Figure | dc4230ee | Pipeline |
+|---|---|---|
+| Plain, s | 12.5, 10.4, 11.5 | 4.4, 4.4, 4.5 |
+| Encrypted, s | 14.4, 12.7, 10.9 | 4.7, 4.3, 3.9 |
+| CPU time of the command, s | 7.9 to 9.6 | 5.4 to 5.7 |
+| CPU time of the nodes, s | 7.7 to 9.3 | 4.8 to 6.8 |
