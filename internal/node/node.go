@@ -203,6 +203,7 @@ func (n *Node) runTick() {
 	}
 	n.checkDiskSpace()
 	n.updateEngineConditions()
+	n.scheduler.ObserveLogLatency(n.log.EstimateSyncLatency(n.now))
 	n.scheduler.RunTick(n.now, n.log.GetSubmittedSize(), n.identity.StateID.GetMode() == base.ModeSync)
 	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)

@@ -52,6 +52,7 @@ func Open(environment env.Environment, fs disk.FS, database engine.Engine, optio
 	}
 	n.log = raftlog.NewWriter(environment, file, contents, n.makeLogHooks())
 	n.maintainer = database
+	n.scheduler.SetEnvironment(environment)
 	n.bulkReadPacer = n.scheduler.NewPacer(bulkReadRates)
 	n.maintenance = maintenance.NewEngineRunner(environment, &n.scheduler, database, maintenance.Hooks{
 		CallAfterLogSync: n.log.CallAfterSync, Stop: n.stopForStorageError,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/partition"
@@ -17,6 +18,7 @@ type Measurements struct {
 	WriteLatency traffic.LatencyHistogram
 	Transactions partition.TransactionCounters
 	Feed         feedserver.Counters
+	CatchUpWaits catchup.WaitDurations
 }
 
 // CollectMeasurements returns a copy that any goroutine may read.
@@ -24,7 +26,7 @@ func (n *Node) CollectMeasurements() Measurements {
 	return Measurements{
 		Storage: n.partition.MeasureStorage(), Identity: n.describeIdentity(), IsServing: n.isServing,
 		Report: n.CollectReport(), WriteLatency: n.partition.GetWriteLatencies(), Transactions: n.partition.GetTransactionCounters(),
-		Feed: n.partition.GetFeedCounters(),
+		Feed: n.partition.GetFeedCounters(), CatchUpWaits: n.partition.GetCatchUpWaits(),
 	}
 }
 

@@ -45,7 +45,7 @@
 //     replicas, the interval is 5 ms for each of them.
 //   - bytes_per_second, budget_bytes_per_second: The current rate, and the rate that catch-up may use now.
 //   - estimated_seconds, estimated_finish: Outside sync mode, from the net decrease of remaining_bytes, which allows for
-//     new writes.
+//     new writes, or from that of the slowest node if it needs longer.
 //   - outpaced: Outside sync mode, remaining_bytes has not decreased for 5 to 10 s. The link or the nodes cannot keep up:
 //     reduce the writes.
 //   - archive_bytes: Log retained on all nodes, as of each node's last checkpoint.

@@ -44,6 +44,8 @@ type Input struct {
 	// ForegroundRate and CatchUpBudget are bytes per second on the link.
 	ForegroundRate, CatchUpBudget float64
 	Backlog                       budget.BacklogTrend
+	// LongestCatchUpSeconds is the estimate for the node that will finish last.
+	LongestCatchUpSeconds float64
 }
 
 // Process is a storage node or a controller, as its last message shows it.

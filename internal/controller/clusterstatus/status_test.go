@@ -139,4 +139,6 @@ func TestGrowingBacklogHasNoEstimate(t *testing.T) {
 		require.Zero(t, estimateSeconds(size), "size=%d", size)
 	}
 	require.InDelta(t, 39, estimateSeconds(3900), 1e-9)
+	input.LongestCatchUpSeconds = 90
+	require.InDelta(t, 90, estimateSeconds(3800), 1e-9)
 }

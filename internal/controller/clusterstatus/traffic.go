@@ -55,7 +55,7 @@ func (in *Input) addCatchUpEstimate(result *twinkvv1.CatchUpStatus) {
 	rate, isKnown := in.Backlog.ComputeNetRate()
 	result.Outpaced = in.Backlog.IsOutpaced()
 	if isKnown && rate >= 1 && !result.Outpaced {
-		result.EstimatedSeconds = min(float64(result.RemainingBytes)/rate, controlpb.MaxSettingsDuration.Seconds())
+		result.EstimatedSeconds = min(max(float64(result.RemainingBytes)/rate, in.LongestCatchUpSeconds), controlpb.MaxSettingsDuration.Seconds())
 		remaining := time.Duration(result.EstimatedSeconds * float64(time.Second))
 		result.EstimatedFinish = timestamppb.New(in.WallTime.Add(remaining))
 	}

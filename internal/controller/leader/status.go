@@ -59,7 +59,8 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		MissingWrites: l.losses.ObserveLosses().ListMissingWrites(),
 		Promotion:     l.promotion.DescribePromotion(), IsPromotionReady: l.readiness.FindPromotionBlocker() == "",
 		ForegroundRate: l.linkBudget.ComputeForegroundRate(), CatchUpBudget: l.linkBudget.ComputeCatchUpBudget(), Backlog: l.linkBudget.GetBacklog(),
-		ArbiterHealth: l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
+		LongestCatchUpSeconds: l.linkBudget.GetLongestSeconds(),
+		ArbiterHealth:         l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 	}
 	if input.IsAsyncBlocked { // An imported shard counts as unfinished until it commits, which needs that switch.
 		input.WaitingFor = l.modeMachine.GetWaitingFor()

@@ -26,6 +26,8 @@ type Allocator struct {
 	sessions *session.Table
 	shares   map[base.NodeID]*share
 	backlog  budget.BacklogTrend
+	// longestSeconds is the result of GetLongestSeconds.
+	longestSeconds float64
 	// laggingRates is indexed by the site that pulls.
 	laggingRates [base.SiteCount]budget.MovingAverage
 }
@@ -38,6 +40,7 @@ type share struct {
 	protectedCatchUpRate int64
 	// pullingSince is the last time that the node had no backlog across the link, or was down.
 	pullingSince env.Instant
+	backlog      budget.BacklogTrend
 }
 
 // NewAllocator returns an Allocator that reads the reports of sessions.
@@ -61,6 +64,10 @@ func (a *Allocator) AddShare(id base.NodeID, directive *controlpb.Directive) {
 
 // GetBacklog returns the trend of the samples of SampleBacklog.
 func (a *Allocator) GetBacklog() budget.BacklogTrend { return a.backlog }
+
+// GetLongestSeconds returns the longest time that any node whose backlog decreases needs for it, as of SampleBacklog. The
+// trend of the total would hide such a node for as long as the others progress.
+func (a *Allocator) GetLongestSeconds() float64 { return a.longestSeconds }
 
 // ComputeCatchUpBudget returns the bytes per second that the secondary site may pull.
 func (a *Allocator) ComputeCatchUpBudget() float64 {
@@ -170,13 +177,22 @@ func (a *Allocator) DivideBudget() {
 	}
 }
 
+// SampleBacklog runs once per timing.ReportInterval.
 func (a *Allocator) SampleBacklog() {
-	var remainingSize int64
-	for _, s := range a.sessions.IterateStorageNodes {
+	var totalSize int64
+	a.longestSeconds = 0
+	for node, s := range a.sessions.IterateStorageNodes {
+		var size int64
 		// In sync mode the link carries a repair, a few shards at a time, so the total has no trend.
 		if a.sessions.IsUp(s) && a.state.Mode.ActiveID.GetMode() != base.ModeSync {
-			remainingSize += s.Report.Load.GetCatchUpRemainingBytes()
+			size = s.Report.Load.GetCatchUpRemainingBytes()
+		}
+		totalSize += size
+		trend := &a.getShare(node.ID).backlog
+		trend.AddSample(a.sessions.GetNow(), size)
+		if rate, _ := trend.ComputeNetRate(); rate >= 1 {
+			a.longestSeconds = max(a.longestSeconds, float64(size)/rate)
 		}
 	}
-	a.backlog.AddSample(a.sessions.GetNow(), remainingSize)
+	a.backlog.AddSample(a.sessions.GetNow(), totalSize)
 }

@@ -70,3 +70,21 @@ func TestProtectedRateIsTwiceTheWriteRateBetweenBursts(t *testing.T) {
 	a.state.Settings.LinkBitsPerSecond, a.state.Settings.LinkBudgetPercent = int64(8*4*expectedRate), 1
 	require.InEpsilon(t, expectedRate, a.computeSiteBudget(a.state.Topology.PrimarySite.GetOther()), 0.15)
 }
+
+func TestEstimateFollowsSlowestNode(t *testing.T) {
+	a := newTestAllocator(t)
+	a.state.Mode.ActiveID++
+	for second := range int64(4) {
+		a.sessions.SetNow(a.sessions.GetNow().Add(time.Second))
+		rate := int64(1000)
+		for node, s := range a.sessions.IterateStorageNodes {
+			if node.Site != a.state.Topology.PrimarySite {
+				s.IsAdmitted, s.Report.Load = true, &controlpb.Load{CatchUpRemainingBytes: 60_000 + (3-second)*rate}
+				s.Contact.RecordMessage(a.sessions.GetNow())
+				rate = 30_000
+			}
+		}
+		a.SampleBacklog()
+	}
+	require.InDelta(t, 60, a.GetLongestSeconds(), 1e-9)
+}

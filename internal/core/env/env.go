@@ -162,6 +162,25 @@ type ProcessorSharer interface {
 	YieldProcessor(timeout time.Duration) time.Duration
 }
 
+// ResourceUsage is a reading of the operating system's counters. Only differences between readings are meaningful.
+type ResourceUsage struct {
+	At Instant
+	// ProcessorLimit is the number of processors that the process may use at once. A quota can make it a fraction.
+	ProcessorLimit float64
+	// IdleTime is that of the processors that may run the process. It excludes the time that a hypervisor has withheld.
+	IdleTime time.Duration
+	// OwnTime is the processor time of the process.
+	OwnTime time.Duration
+	// DiskReadSize counts the bytes that the process has read from devices, as opposed to the page cache.
+	DiskReadSize int64
+}
+
+// ResourceMeter is an Environment that knows the load of its machine.
+type ResourceMeter interface {
+	// ReadResourceUsage is for Task.Run.
+	ReadResourceUsage() (ResourceUsage, error)
+}
+
 // SubmitFunc submits a task that consists of two functions.
 func SubmitFunc(environment Environment, queue Queue, run, finish func()) {
 	environment.SubmitTask(queue, &funcTask{run: run, finish: finish})

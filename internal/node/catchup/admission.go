@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -15,10 +16,14 @@ const (
 	// One source sends from 1/maxSourceCount to 1/minSourceCount of that rate.
 	minSourceCount = 4
 	maxSourceCount = 32
+	// Peers with a lower epoch overtake a waiting peer until maxOvertakenDuration after its last turn.
+	maxOvertakenDuration = maxTurnDuration / 2
 )
 
 // entryRates are the optional rates of the log entries that a node sends. updateEntryDebt sets the required one.
-var entryRates = maintenance.Rates{Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate}
+var entryRates = maintenance.Rates{
+	Loaded: maintenance.ProcessorRate, Idle: 4 * maintenance.ProcessorRate, Spare: maintenance.ProcessorRate / 2,
+}
 
 // admissionQueue limits the entries, or the images, that a node sends to all its peers together. Many nodes can pull from
 // the same few sources, so the pullers' own limits would leave those without processor time for writes.
@@ -26,6 +31,26 @@ type admissionQueue struct {
 	*maintenance.Pacer
 	// waiting holds the peers whose next request needs admission, in order of arrival.
 	waiting []*peer
+	reason  WaitReason
+}
+
+// takeNextPeer removes the peer that is furthest behind from waiting, because the complete snapshot of all shards waits for
+// it. The others get a turn before their requests time out.
+func (q *admissionQueue) takeNextPeer(now env.Instant) *peer {
+	next := q.waiting[0]
+	if q.reason == WaitEntryPacer && now.Sub(next.admittedAt) < maxOvertakenDuration {
+		next = slices.MinFunc(q.waiting, func(a, b *peer) int { return cmp.Compare(a.sentEpoch, b.sentEpoch) })
+	}
+	index := slices.Index(q.waiting, next)
+	q.waiting, next.isWaiting, next.admittedAt = slices.Delete(q.waiting, index, index+1), false, now
+	return next
+}
+
+// observeSentEpoch takes the results of a response to the peer. Its puller requests the lowest epoch first.
+func (p *peer) observeSentEpoch(results []result) {
+	if len(results) > 0 && len(results[0].entries) > 0 {
+		p.sentEpoch = results[0].entries[0].Epoch
+	}
 }
 
 // countActiveSources counts the recently used sources of one site.
@@ -78,10 +103,10 @@ func (s *server) findPacer(served *request) *admissionQueue {
 func (s *server) admitRequests(now env.Instant, pacer *admissionQueue) env.Instant {
 	for len(pacer.waiting) > 0 {
 		if startAt := pacer.GetStartAt(); startAt > now {
+			s.waits.reasons.add(pacer.reason)
 			return startAt
 		}
-		owner := pacer.waiting[0]
-		pacer.waiting, owner.isWaiting = pacer.waiting[1:], false
+		owner := pacer.takeNextPeer(now)
 		s.chargeRequest(now, owner.queue[0]) // receiveRequest may have dropped the request that the peer was queued for.
 		s.startJob(owner)
 	}

@@ -9,6 +9,8 @@ import (
 const (
 	// intervalSampleCount is the weight of the earlier samples in source.responseInterval.
 	intervalSampleCount = 8
+	// budgetChunkFactor allows for the variation of that interval, and for requests that do not fill their chunk.
+	budgetChunkFactor = 2
 	// maxBusyChunkDuration of the budget bounds the chunks of a busy source, so that a second request may wait there.
 	maxBusyChunkDuration = inFlightDuration * 4 / 5
 )
@@ -27,11 +29,13 @@ func (p *puller) computeChunkSize(target *source) int {
 	}
 }
 
-// computeBusyChunkSize returns the size at which target delivers its part of protectedRate. A source answers one request
-// in each iteration of its event loop, so with chunks of a fixed size a busy one would fall behind its own writes.
+// computeBusyChunkSize returns the size at which target delivers its part of the budget, up to maxChunkDuration, and beyond
+// that its part of protectedRate. A source answers one request in each iteration of its event loop, so with chunks of a fixed
+// size a busy one would leave the budget unused, or even fall behind its own writes.
 func (p *puller) computeBusyChunkSize(target *source) int {
 	sourceCount := max(p.countActiveSources(p.environment.GetInstant(), true), 1)
 	size := int64(float64(p.protectedRate) * target.responseInterval.Seconds() / float64(sourceCount))
+	size = max(size, p.remoteLimiter.computeSize(min(budgetChunkFactor*target.responseInterval/time.Duration(sourceCount), maxChunkDuration)))
 	return int(min(size, p.remoteLimiter.computeSize(maxBusyChunkDuration), maxChunkSize))
 }
 

@@ -85,9 +85,9 @@
 //   - The controller's measurement of foreground traffic is up to 2 s old, so each node at once subtracts any rise in what
 //     it receives from its own rate.
 //
-// A response holds one chunk, 4 to 16 ms of the node's rate. If a busy source answers too rarely for the minimum above, its
-// chunks grow, to at most 200 ms and 1 MiB. A larger entry or record is sent in fragments, and resumes at any source that
-// has it.
+// A response holds one chunk, 4 ms of the node's rate, or up to 16 ms on a thin link or from a busy source. If that answers
+// too rarely for the minimum above, its chunks grow to at most 200 ms and 1 MiB. A larger entry or record is sent in
+// fragments, and resumes at any source that has it.
 //
 // Messages that a leader sends for each shard, whatever the load, are paced too. Each node gets the part of the budget that
 // matches its part of the leaders.
@@ -102,9 +102,15 @@
 // A node stops pulling while its log, an apply queue or its write buffer is full. It runs at least four threads unless
 // GOMAXPROCS is set, so that writes do not wait for a flush or a catch-up read on a machine with fewer cores.
 //
-// Within the budget, a source sends as fast as the latency of its own writes allows. Unless their p99 exceeds 1.6 times
-// that of sync, it sends a backlog of up to 576 MiB within 12 s, and a larger one at 48 MiB/s. However late they are, it
-// sends about twice what it writes after those 12 s, and three times that after 10 minutes.
+// Within the budget, a source sends as fast as the latency of its own writes allows, or as its idle processors and its disk
+// allow if that is faster. Unless their p99 exceeds 1.6 times that of sync, it sends a backlog of up to 576 MiB within 12 s,
+// and a larger one at 48 MiB/s. However late they are, it sends about twice what it writes after those 12 s, and three times
+// that after 10 minutes.
+//
+// Entries come from the leader. Once a source has kept a puller waiting for about half a second, the puller moves the oldest
+// transfers that wait for it to other replicas of that site, third voters included, as far as those keep up. A transfer
+// returns at a later refresh, once its leader has capacity again. A source that paces its responses serves the puller with
+// the lowest epoch first, and each of the others about four times a second.
 //
 // # Memory and disk during an outage
 //

@@ -253,6 +253,7 @@ func (s *server) finishJob(owner *peer) {
 			owner.keepOversized(finished.oversized, now)
 		}
 	}
+	owner.observeSentEpoch(owner.job.results)
 	owner.job = nil
 	s.scheduleJob(owner)
 }

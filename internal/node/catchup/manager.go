@@ -134,6 +134,7 @@ type dependencies struct {
 	store       *kv.Store
 	self        topology.Node
 	logger      *slog.Logger
+	waits       *waitMeter
 }
 
 // isRemote reports whether node is in the other site.
@@ -158,9 +159,10 @@ func New(environment env.Environment, host Host, store *kv.Store, options Option
 	if options.InSiteBytesPerSecond == 0 {
 		options.InSiteBytesPerSecond = DefaultInSiteBytesPerSecond
 	}
-	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger}
+	shared := dependencies{environment: environment, host: host, store: store, self: options.Self, logger: options.Logger, waits: &waitMeter{}}
 	puller := newPuller(shared, &options)
 	server := &server{dependencies: shared, isCrossing: puller.isCrossing}
+	server.entryPacer.reason, server.imagePacer.reason = WaitEntryPacer, WaitImagePacer
 	server.imagePacer.Pacer = options.Scheduler.NewPacer(makeImageRates(0))
 	server.entryPacer.Pacer = options.Scheduler.NewPacer(entryRates)
 	server.entryPacer.Debt = maintenance.BacklogDebt
@@ -203,6 +205,7 @@ func (m *Manager) ReceiveFrame(from base.StoreID, payload []byte) (isSenderPulli
 // Advance fires timers and sends requests. It returns when it must be called again.
 func (m *Manager) Advance() env.Instant {
 	now := m.puller.environment.GetInstant()
+	m.puller.waits.finishInterval(now)
 	return min(m.puller.advance(now), m.puller.closeIdleBasis(now), m.server.admitRequests(now, &m.server.entryPacer),
 		m.server.admitRequests(now, &m.server.imagePacer), m.server.expirePeers(now))
 }
@@ -225,6 +228,9 @@ func (m *Manager) ObserveForeground(now env.Instant, size int) {
 
 // GetReport takes time in proportion to the number of transfers.
 func (m *Manager) GetReport() Report { return m.puller.makeReport() }
+
+// GetWaitDurations returns the totals since New.
+func (m *Manager) GetWaitDurations() WaitDurations { return m.puller.waits.durations }
 
 // Close releases the open images. No task of the node may be running, or run afterwards.
 func (m *Manager) Close() { m.server.closeSessions() }

@@ -81,6 +81,8 @@ type transfer struct {
 	stalledAt env.Instant
 	// offloadNode, unless zero, is the source that offloadImages chose. It also has the entries after the image pinned.
 	offloadNode base.NodeID
+	// preferredNode, unless zero, is the source of entries that balanceSources chose.
+	preferredNode base.NodeID
 	// excludedNodes are not ahead or do not answer; trimmedNodes can only send an image.
 	excludedNodes, trimmedNodes []base.NodeID
 }
@@ -194,6 +196,8 @@ func (p *puller) advance(now env.Instant) env.Instant {
 		p.admitTransfers(now)
 		p.sendRequests(now, false)
 		p.offloadImages()
+		p.sendRequests(now, true)
+		p.balanceSources(now)
 		p.sendNotices()
 		if len(p.transfers) == 0 && !isInFlight {
 			p.sweepAt = env.Never
@@ -216,7 +220,8 @@ func (p *puller) sweepTransfers(now env.Instant) {
 			p.selectSource(t)
 		case t.state != stateSwitching && t.source != nil && !t.source.isReachable:
 			p.selectSource(t)
-		case t.state == statePulling && now >= t.refreshAt && t.install == nil:
+		// Probes precede data, so one for each sweep would take every turn of a source that answers less often.
+		case t.state == statePulling && now >= t.refreshAt && t.install == nil && !t.source.hasPendingProbe():
 			p.refreshTransfer(t)
 		case t.state == stateWaiting:
 			// The timeout shrinks with the number of transfers, so a lost notice does not delay the finish.

@@ -172,6 +172,6 @@ func (p *puller) noteProgress(t *transfer) {
 }
 
 func (p *puller) markTrimmed(t *transfer) {
-	t.trimmedNodes = append(t.trimmedNodes, t.source.node)
+	t.trimmedNodes, t.preferredNode = append(t.trimmedNodes, t.source.node), 0
 	p.selectSource(t)
 }

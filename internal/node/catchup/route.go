@@ -68,7 +68,7 @@ func (p *puller) selectSource(t *transfer) {
 }
 
 // listCandidates returns the reachable nodes that may hold the shard, in order of preference: the
-// source of a partly staged image, the leader, the members, and the nodes of the layout.
+// source of a partly staged image, the preferredNode, the leader, the members, and the nodes of the layout.
 func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node {
 	current := p.host.GetTopology()
 	if current == nil || int(t.shard) >= len(current.Layouts) {
@@ -85,6 +85,7 @@ func (p *puller) listCandidates(t *transfer, view *ReplicaView) []*topology.Node
 	if t.install != nil {
 		addCandidate(t.install.node)
 	}
+	addCandidate(t.preferredNode)
 	addCandidate(view.Leader.GetNode())
 	if view.Config != nil {
 		for _, member := range view.Config.Members {
@@ -179,6 +180,11 @@ func (p *puller) refreshTransfer(t *transfer) {
 			p.selectSource(t)
 			return
 		}
+	}
+	if p.shouldReturnToLeader(t, &view) {
+		t.preferredNode = 0
+		p.selectSource(t)
+		return
 	}
 	if t.inFlightCount == 0 && !t.isImage {
 		t.isProbed = false

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -41,10 +42,13 @@ type source struct {
 	dataAt           env.Instant
 	// deltaCount is the number of transfers with isDeltaRunning.
 	deltaCount int
+	// saturation is the smoothed fraction of the sweeps in which a source in the other site kept the puller waiting.
+	saturation float64
 }
 
 type pendingRequest struct {
 	id           uint64
+	sentAt       env.Instant
 	isProbe      bool
 	reservedSize int64
 	pulls        []pendingPull
@@ -57,6 +61,10 @@ type pendingPull struct {
 }
 
 func (p pendingPull) isObsolete() bool { return p.attempt != p.transfer.attempt }
+
+func (s *source) hasPendingProbe() bool {
+	return slices.ContainsFunc(s.requests, func(pending *pendingRequest) bool { return pending.isProbe })
+}
 
 func (p *puller) findSource(node base.NodeID) *source {
 	for _, candidate := range p.sources {
@@ -99,7 +107,10 @@ func (p *puller) getLimiter(isRemote bool) *pullLimiter {
 
 // sendRequests sends what one limiter allows, and returns when it may allow more.
 func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
-	limiter := p.getLimiter(isRemote)
+	limiter, rateReason, sourceReason := p.getLimiter(isRemote), WaitInSiteRate, WaitInSiteSource
+	if isRemote {
+		rateReason, sourceReason = WaitLinkBudget, WaitRemoteSource
+	}
 	for {
 		var best *source
 		for _, candidate := range p.sources {
@@ -109,18 +120,27 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 			}
 		}
 		if best == nil {
+			if limiter.reservedSize > 0 {
+				p.waits.reasons.add(sourceReason)
+			}
 			return env.Never
 		}
 		if best.queue[0].isProbed && (p.bufferedSize >= maxBufferedSize || p.host.IsBackpressured()) {
+			p.waits.reasons.add(WaitOwnStorage)
 			return now.Add(backpressureDelay)
 		}
 		if best.queue[0].isDelta && best.queue[0].isProbed {
 			if readyAt := p.inSiteLimiter.computeReadyAt(now, 0); readyAt > now {
+				p.waits.reasons.add(WaitInSiteRate)
 				return readyAt
 			}
 		}
 		largestSize := int64(p.computeChunkSize(best) + responseOverhead + resultOverhead*min(len(best.queue), maxPullCount))
 		if readyAt := limiter.computeReadyAt(now, largestSize); readyAt > now {
+			if readyAt == env.Never {
+				rateReason = sourceReason
+			}
+			p.waits.reasons.add(rateReason)
 			return readyAt
 		}
 		p.sendRequest(now, best, limiter)
@@ -131,7 +151,7 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 func (p *puller) sendRequest(now env.Instant, target *source, limiter *pullLimiter) {
 	p.nextRequestID++
 	message := request{id: p.nextRequestID, sourceCount: p.computeSourceCount(now, target)}
-	pending := &pendingRequest{id: message.id, isProbe: !target.queue[0].isProbed}
+	pending := &pendingRequest{id: message.id, sentAt: now, isProbe: !target.queue[0].isProbed}
 	if !pending.isProbe {
 		// An estimate may be too low, and only the response corrects it.
 		message.sizeLimit = int(min(int64(p.computeChunkSize(target)), max(p.spaceLimit/maxRequestCount, minImageEstimate)))

@@ -46,6 +46,9 @@ type peer struct {
 	usedAt   env.Instant
 	// isWaiting is set while admissionQueue.waiting has the peer.
 	isWaiting bool
+	// admittedAt is when it last left that queue. sentEpoch is that of the first entry in its last response with entries.
+	admittedAt env.Instant
+	sentEpoch  base.Epoch
 	// nextIndexes holds, by shard, the entry after those sent last.
 	nextIndexes map[base.ShardID]base.LogIndex
 	sessions    []*session         // Least recently used first.

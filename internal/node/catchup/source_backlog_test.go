@@ -33,7 +33,7 @@ func TestSourceWithoutOptionalRateFinishesBacklog(t *testing.T) {
 func TestSourceLearnsBacklogFromItsAnswers(t *testing.T) {
 	c, backlogSize := newLaggingCluster(t, []int{2000, 6000})
 	source := c.nodes[leaderNode].manager.server
-	source.entryPacer.Rates.Idle = 1
+	source.entryPacer.Rates.Idle, c.nodes[followerNode].isDown = 1, true
 	c.startCatchUp(voterNode)
 	c.runFor(backlogDuration / 2)
 	require.InEpsilon(t, backlogSize/2, source.peers[0].backlog.totalSize, 0.1)

@@ -5,7 +5,8 @@
 //
 //   - The required rate follows from the work's debt and from the rate at which the node logs writes. Nothing lowers it,
 //     so no work falls so far behind that it stalls writes.
-//   - The optional rate is what the node can spare. It falls within a tick when writes are late.
+//   - The optional rate is what the node can spare. It falls within a tick when writes are late. That of a catch-up
+//     source stays at the node's spare capacity, which cannot be the cause.
 //
 // A step that has started would still delay writes on a busy processor, so its worker has a Yielder. All other methods
 // run on the thread of an env.Machine.
@@ -20,7 +21,8 @@
 //   - The scrub has a required rate of 1 MiB/s, and an optional one of 8 MiB/s.
 //   - A catch-up source must send what ends its backlog within 12 s, up to 48 MiB/s, while writes are tolerable. After that
 //     time it must send at least two thirds of the base rate, rising to twice the base rate in 10 minutes. Its optional
-//     rate is 256 MiB/s when loaded, and 1 GiB/s when idle. For images, the required rate is its part of a repair.
+//     rate is 256 MiB/s when loaded, and 1 GiB/s when idle. Late writes leave it the spare capacity, up to 128 MiB/s. For
+//     images, the required rate is its part of a repair.
 //   - Membership steps for third voters have a required rate of 420 a second. The optional rate is one for each led shard
 //     in 1.6 s, and at most 1,280 a second when loaded. A source sends a joining third voter its entries without pacing.
 //   - Backups and exports, also of removed writes, get at least an eighth of a processor, and up to a quarter when loaded.
@@ -53,6 +55,16 @@
 // Every 50 ms the node compares the share of late writes with 1%. Above it, all optional rates fall by up to half, to no
 // less than 1/64. Below it they recover, and double in 0.7 s. A node that leads no shard has no late writes. A catch-up
 // source's required rate follows the same rule with a limit of 1.6 times the usual p99, up to which writes are tolerable.
+//
+// # Spare capacity
+//
+// Writes are also late when the host withholds processor time, or when a peer is slow. A source that sends entries
+// therefore reads the kernel's counters every 200 ms. Its idle processors are those of its affinity mask, within what its
+// own time leaves of GOMAXPROCS and of the quota of its control group. It reserves 15% of that limit for writes, and at least
+// 0.35 processors. The rest is spare, and the source settles at half of it.
+//
+// While the node reads from its disk, each tick with a slow log lowers that rate by a quarter, and each other tick raises it
+// by 5%. The log is slow if a write to it takes over twice as long as before the catch-up, by enough to make a write late.
 //
 // # Yielding the processor
 //

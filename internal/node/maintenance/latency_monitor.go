@@ -40,6 +40,7 @@ type latencyMonitor struct {
 	windowStart env.Instant
 	// percentiles has the p99 of each window of the baseline, oldest first.
 	percentiles []time.Duration
+	baseline    time.Duration
 	// writeCount covers the current tick.
 	writeCount          int
 	punctual, tolerable shareController
@@ -96,11 +97,16 @@ func (m *latencyMonitor) finishTick(now env.Instant, isSync bool) {
 	}
 }
 
+// getPunctualRise returns the time by which a write may exceed the baseline without being late.
+func (m *latencyMonitor) getPunctualRise() time.Duration {
+	return max(m.punctual.limit-m.baseline, minLatencyRise)
+}
+
 func (m *latencyMonitor) extendBaseline(percentile time.Duration) {
 	m.percentiles = append(m.percentiles[max(len(m.percentiles)+1-maxWindowCount, 0):], percentile)
 	if len(m.percentiles) >= minWindowCount {
-		baseline := slices.Sorted(slices.Values(m.percentiles))[len(m.percentiles)/2]
-		m.punctual.setLimit(baseline, maxPunctualRatio)
-		m.tolerable.setLimit(baseline, maxTolerableRatio)
+		m.baseline = slices.Sorted(slices.Values(m.percentiles))[len(m.percentiles)/2]
+		m.punctual.setLimit(m.baseline, maxPunctualRatio)
+		m.tolerable.setLimit(m.baseline, maxTolerableRatio)
 	}
 }

@@ -34,6 +34,8 @@ type Rates struct {
 	Min Rate
 	// Loaded is the optional rate while the node logs writes and those are punctual. Idle applies without writes.
 	Loaded, Idle Rate
+	// Spare is the optional rate however late writes are, as far as the node has measured spare capacity for it.
+	Spare Rate
 }
 
 // MakeFixedRates returns the limits of work that has rate whatever the node's load.
@@ -65,6 +67,9 @@ func (p *Pacer) GetStartAt() env.Instant {
 
 // ChargeCost counts a step at now.
 func (p *Pacer) ChargeCost(now env.Instant, cost int) {
+	if p.Rates.Spare > 0 {
+		p.scheduler.spare.usedAt = now
+	}
 	p.required.addCost(now, p.getRequiredRate(), cost)
 	p.optional.addCost(now, p.getOptionalRate(), cost)
 }
@@ -114,7 +119,7 @@ func (p *Pacer) getOptionalRate() Rate {
 	if !p.scheduler.IsLoaded() {
 		return p.Rates.Idle
 	}
-	return p.Rates.Loaded * Rate(p.scheduler.latency.punctual.getShare())
+	return max(p.Rates.Loaded*Rate(p.scheduler.latency.punctual.getShare()), min(p.Rates.Spare, p.scheduler.spare.getRate()))
 }
 
 // bucket is a token bucket whose rate may change between a charge and its payment.

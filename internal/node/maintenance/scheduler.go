@@ -20,13 +20,24 @@ var deferrableRates = Rates{Loaded: 16 << 20, Idle: 64 << 20}
 // Scheduler has the measurements of the foreground that all pacers of a node follow. The zero value is an idle node.
 type Scheduler struct {
 	latency latencyMonitor
+	spare   spareCapacity
 	// logRate is the smoothed growth of the log, which had logSize at tickAt.
-	logRate Rate
-	logSize int
-	tickAt  env.Instant
+	logRate    Rate
+	logSize    int
+	tickAt     env.Instant
+	logLatency time.Duration
 	// deferrable is the optional bucket of the pacers from NewDeferrablePacer.
 	deferrable bucket
 }
+
+// SetEnvironment lets the Scheduler measure spare capacity, if environment is an env.ResourceMeter.
+func (s *Scheduler) SetEnvironment(environment env.Environment) {
+	s.spare.environment = environment
+	s.spare.meter, _ = environment.(env.ResourceMeter)
+}
+
+// ObserveLogLatency takes the current duration of a log write. It precedes RunTick.
+func (s *Scheduler) ObserveLogLatency(latency time.Duration) { s.logLatency = latency }
 
 // ObserveWrite takes the time from the acceptance of a write to its acknowledgment.
 func (s *Scheduler) ObserveWrite(latency time.Duration) { s.latency.addSample(latency) }
@@ -39,6 +50,7 @@ func (s *Scheduler) RunTick(now env.Instant, logSize int, isSync bool) {
 	}
 	s.tickAt, s.logSize = now, logSize
 	s.latency.finishTick(now, isSync)
+	s.spare.runTick(now, s.logLatency, s.latency.getPunctualRise())
 }
 
 // IsLoaded reports whether the node logs writes, as a leader or as a follower.

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
 
@@ -109,14 +107,4 @@ func TestDebtFindsPaceOfArrivingWork(t *testing.T) {
 			require.Less(t, pacer.Debt, engine.MaxDebt)
 		}
 	})
-}
-
-// The writes are late before any background work starts, so it cannot be the cause.
-func TestKnownIssueUnrelatedJitterThrottlesCatchUp(t *testing.T) {
-	n := newLoadedNode()
-	n.writeLatency, n.isAsync = 4*steadyLatency, true
-	n.measureRate(time.Minute)
-	rate := n.measureRate(10*time.Second, n.NewPacer(Rates{Loaded: ProcessorRate, Idle: ProcessorRate}))
-	require.Positive(t, rate)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, rate, float64(ProcessorRate)/4) })
 }

@@ -160,5 +160,8 @@ func (p *Partition) SetCatchUpBudget(rate, protectedRate int64) {
 	p.catchUp.SetProtectedRate(protectedRate)
 }
 
+// GetCatchUpWaits returns the total time for which transfers have waited, by reason.
+func (p *Partition) GetCatchUpWaits() catchup.WaitDurations { return p.catchUp.GetWaitDurations() }
+
 // AdvanceCatchUp runs the transfers, and returns when to call it again.
 func (p *Partition) AdvanceCatchUp() env.Instant { return p.catchUp.Advance() }

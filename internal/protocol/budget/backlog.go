@@ -37,7 +37,8 @@ func (t *BacklogTrend) IsOutpaced() bool {
 }
 
 // ComputeNetRate returns the bytes per second by which the backlog has decreased since its peak, which allows for
-// new writes. It is zero without samples, and unknown until a second after the peak.
+// new writes, or the trend of a full window if that is lower. A backlog that only fluctuates is always below its peak. The
+// rate is zero without samples, and unknown until a second after the peak.
 func (t *BacklogTrend) ComputeNetRate() (rate float64, isKnown bool) {
 	if len(t.samples) == 0 {
 		return 0, true
@@ -47,7 +48,26 @@ func (t *BacklogTrend) ComputeNetRate() (rate float64, isKnown bool) {
 	if elapsed < time.Second {
 		return 0, false
 	}
-	return float64(peak.size-last.size) / elapsed.Seconds(), true
+	rate = float64(peak.size-last.size) / elapsed.Seconds()
+	if len(t.samples) == backlogSampleCount {
+		rate = min(rate, max(t.computeMedianRate(), 0))
+	}
+	return rate, true
+}
+
+// computeMedianRate returns the median of the rates of decrease between any two samples (the Theil-Sen estimator). The
+// rise at the start of a catch-up does not distort it. It requires two samples with different instants.
+func (t *BacklogTrend) computeMedianRate() float64 {
+	var rates []float64
+	for index, later := range t.samples {
+		for _, earlier := range t.samples[:index] {
+			if elapsed := later.instant.Sub(earlier.instant); elapsed > 0 {
+				rates = append(rates, float64(earlier.size-later.size)/elapsed.Seconds())
+			}
+		}
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
 }
 
 func findPeak(samples []backlogSample) backlogSample {

@@ -32,3 +32,15 @@ func TestBacklogTrend(t *testing.T) {
 	addSample(0)
 	require.False(t, trend.IsOutpaced())
 }
+
+// Replicas that join one after another keep the total at a level around which it fluctuates.
+func TestFluctuatingBacklogPredictsNoEarlyFinish(t *testing.T) {
+	var trend BacklogTrend
+	for index := range 4 * backlogSampleCount {
+		size := int64(1000 - 100*(index%7) + index/7)
+		trend.AddSample(env.Instant(time.Duration(index)*250*time.Millisecond), size)
+		if rate, _ := trend.ComputeNetRate(); index >= backlogSampleCount {
+			require.Less(t, rate*20, float64(size), "index=%d: expected no finish within 20 s", index)
+		}
+	}
+}

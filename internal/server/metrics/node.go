@@ -12,6 +12,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/node"
+	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/traffic"
 	"github.com/puvela/twinkv/internal/node/txcoordinator"
@@ -124,6 +125,10 @@ func emitNodeTraffic(output emitter, measurements *node.Measurements) {
 	output.emitCounter("log_syncs_total", "Batches synced to the write-ahead log of the current data directory.", uint64(measurements.Identity.Sequence))
 	output.emitCounter("cross_site_sent_bytes_total", "Foreground replication traffic and heartbeats sent to the other site.", report.CrossSiteForegroundBytes)
 	output.emitCounter("catch_up_received_bytes_total", "Catch-up traffic received from the other site.", uint64(report.CatchUp.ReceivedBytes))
+	waits := describeMetric("catch_up_wait_seconds_total", "Time for which the node could request or send no more catch-up data.", "reason")
+	for reason, duration := range measurements.CatchUpWaits {
+		output <- prometheus.MustNewConstMetric(waits, prometheus.CounterValue, duration.Seconds(), catchup.WaitReason(reason).String())
+	}
 	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
 	for index, bound := range traffic.WriteLatencyBounds {
 		cumulativeCount += measurements.WriteLatency.Counts[index]

@@ -55,6 +55,11 @@ func (a *Appender) GetDurableSequence() base.LogSequence { return a.durableSeque
 // GetSyncLatency returns the smoothed duration of the finished writes.
 func (a *Appender) GetSyncLatency() time.Duration { return a.syncLatency }
 
+// EstimateSyncLatency is GetSyncLatency, or more if the batch in flight will raise that.
+func (a *Appender) EstimateSyncLatency(now env.Instant) time.Duration {
+	return a.syncLatency + max(min(a.GetWriteDuration(now), maxLatencySample)-a.syncLatency, 0)/latencySampleCount
+}
+
 // IsWriting reports whether a batch is in flight.
 func (a *Appender) IsWriting() bool { return a.submittedAt != 0 }
 

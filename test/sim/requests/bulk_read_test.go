@@ -16,8 +16,12 @@ func TestBulkReadPausesOnlyWhileNodeAppliesWrites(t *testing.T) {
 		const stepCount, stepDuration = 50, 10 * time.Millisecond
 		c.WaitUntilSettled()
 		leader := c.FindLeader(0)
-		measurePauses := func() (total time.Duration) {
+		// Each step submits its own write. The simulation drops responses to its clients, which then write nothing for seconds.
+		measurePauses := func(isWriting bool) (total time.Duration) {
 			for range stepCount {
+				if isWriting {
+					c.SubmitAttempt(leader, c.NewPut(0, 0))
+				}
 				var pause time.Duration
 				c.RunFor(stepDuration)
 				leader.Call(func() { pause = leader.GetNode().ChargeBulkRead(stepDuration) })
@@ -26,12 +30,10 @@ func TestBulkReadPausesOnlyWhileNodeAppliesWrites(t *testing.T) {
 			}
 			return total
 		}
-		c.StartClients(2, 20*time.Millisecond)
-		c.RunFor(3 * time.Second)
-		share := float64(stepCount*stepDuration) / float64(stepCount*stepDuration+measurePauses())
+		measurePauses(true)
+		share := float64(stepCount*stepDuration) / float64(stepCount*stepDuration+measurePauses(true))
 		require.InDelta(t, 3.0/16, share, 1.0/16+0.02, "expected an eighth to a quarter of one processor")
-		c.StopClients()
 		c.RunFor(5 * time.Second)
-		require.Zero(t, measurePauses())
+		require.Zero(t, measurePauses(false))
 	})
 }
