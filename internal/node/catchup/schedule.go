@@ -143,7 +143,9 @@ func (p *puller) sendRequests(now env.Instant, isRemote bool) env.Instant {
 			p.waits.reasons.add(rateReason)
 			return readyAt
 		}
-		p.sendRequest(now, best, limiter)
+		if !p.moveOldestTransfers(best) && best.hasReadyTransfer() {
+			p.sendRequest(now, best, limiter)
+		}
 	}
 }
 

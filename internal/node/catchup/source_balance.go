@@ -43,17 +43,25 @@ func (p *puller) balanceSources(now env.Instant) {
 		}
 	}
 	for _, busy := range p.sources {
-		if busy.saturation <= maxSaturation {
-			continue
-		}
-		// The start of the heap has the lowest epochs.
-		for _, t := range slices.Clone(busy.queue[:min(len(busy.queue), maxMoveVisitCount)]) {
-			if node := p.findAlternativeSource(t); node != 0 {
-				t.preferredNode = node
-				p.selectSource(t)
-			}
+		p.moveOldestTransfers(busy)
+	}
+}
+
+// moveOldestTransfers reports whether it has moved any transfer away from busy. It also precedes each request, which would
+// otherwise tie the oldest transfers to that source again.
+func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
+	if busy.saturation <= maxSaturation {
+		return false
+	}
+	// The start of the heap has the lowest epochs.
+	for _, t := range slices.Clone(busy.queue[:min(len(busy.queue), maxMoveVisitCount)]) {
+		if node := p.findAlternativeSource(t); node != 0 {
+			t.preferredNode = node
+			p.selectSource(t)
+			hasMoved = hasMoved || t.source != busy
 		}
 	}
+	return hasMoved
 }
 
 // findAlternativeSource returns the least saturated other source that would serve t before its own transfers, or zero.
@@ -64,7 +72,7 @@ func (p *puller) findAlternativeSource(t *transfer) (best base.NodeID) {
 	}
 	lowestSaturation := maxAvailableSaturation
 	for _, node := range p.listCandidates(t, &view) {
-		if node.Site == p.self.Site || slices.Contains(t.trimmedNodes, node.ID) {
+		if node.Site == p.self.Site || node.ID == t.source.node || slices.Contains(t.trimmedNodes, node.ID) {
 			continue
 		}
 		saturation := 0.0
