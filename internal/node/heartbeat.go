@@ -96,11 +96,12 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.DiscountPause(pause)
 	n.partition.SetTimeoutExtension(detector.GetDiskTimeoutExtension())
 	n.peers.updatePeers(n.now)
-	isSaturated, isShedding := n.partition.DescribeLoad()
-	detector.ObserveLoad(n.now, isSaturated, isShedding)
+	load := n.partition.DescribeLoad()
+	load.TickDelay, load.ProcessorTime = delay, n.environment.GetProcessorTime()
+	detector.ObserveLoad(n.now, load)
 	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
 		n.isSlow = isSlow
-		n.logger.Warn("changed the latency state", "slow", isSlow)
+		n.logger.Warn("changed the latency state", detector.DescribeSlowness()...)
 		n.partition.SetSlow(isSlow)
 		n.sendHeartbeats() // A successor that has not heard of the slowness would return the leaderships.
 	}
@@ -152,7 +153,8 @@ func (n *Node) sendHeartbeat(to *peer) {
 	if n.topology != nil {
 		h.topologyVersion, h.retiringStores = n.topology.Version, n.partition.ListRetiringStores(to.topologyVersion)
 	}
-	h.storage.LacksJobSpace = h.storage.LacksJobSpace && n.topology != nil && n.topology.ClusterVersion >= version.V6
+	isVersion6 := n.topology != nil && n.topology.ClusterVersion >= version.V6
+	h.HasLoad, h.storage.LacksJobSpace = isVersion6, h.storage.LacksJobSpace && isVersion6
 	n.peers.detector.PrepareHeartbeat(n.now, &to.Peer, &h.Heartbeat)
 	n.sendLivenessFrame(to, env.LaneControl, wire.KindHeartbeat, h.encode())
 }

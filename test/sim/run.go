@@ -74,6 +74,9 @@ func newRun(p *Process) *run {
 func (r *run) GetInstant() env.Instant { return env.Instant(r.cluster.now + r.clockOffset) }
 func (r *run) GetWallTime() time.Time  { return StartTime.Add(r.cluster.now + r.process.WallOffset) }
 
+// GetProcessorTime models a process that uses one processor unless it is paused.
+func (r *run) GetProcessorTime() time.Duration { return r.cluster.now - r.startedAt - r.pausedDuration }
+
 func (r *run) GetRandom() *rand.Rand {
 	r.assertSerial()
 	return r.process.random

@@ -110,6 +110,8 @@ type Environment interface {
 	GetInstant() Instant
 	// GetWallTime reads the wall clock, which may jump in either direction.
 	GetWallTime() time.Time
+	// GetProcessorTime returns the CPU time that all threads of the process have used.
+	GetProcessorTime() time.Duration
 	// GetRandom returns the Machine's only source of randomness.
 	GetRandom() *rand.Rand
 	// SetPeer makes a process addressable, or updates its addresses.

@@ -46,6 +46,16 @@ const (
 	SlownessWindow = 20 * EpisodeInterval
 	// MaxSlownessHold bounds the doubling of that time.
 	MaxSlownessHold = 8 * SlownessWindow
+	// A node measures the delay of its own ticks over LongThrottlingWindow. While writes have a backlog it also uses
+	// ShortThrottlingWindow, so that its roles move before the first refusal.
+	ShortThrottlingWindow = FailoverInterval
+	LongThrottlingWindow  = 3 * FailoverInterval
+	// MinBacklogThrottlingHold is the least time for which a node stays slow after its lack of CPU time has caused a backlog.
+	// MaxThrottlingHold bounds the doubling of that time.
+	MinBacklogThrottlingHold = 4 * SlownessWindow
+	MaxThrottlingHold        = 8 * MaxSlownessHold
+	// SlowHandoverTimeout is how long a node that has become slow expects its handover to shorten its queue.
+	SlowHandoverTimeout = 3 * FailoverInterval
 	// AbsentAfter is how long a peer must be unreachable before its learners are suspended. The elections that
 	// its failure causes come first.
 	AbsentAfter = 2 * FailoverInterval

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
@@ -293,6 +295,13 @@ func (l *Loop) GetInstant() env.Instant { return env.Instant(time.Since(l.origin
 
 // GetWallTime implements env.Environment.
 func (l *Loop) GetWallTime() time.Time { return time.Now() }
+
+// GetProcessorTime implements env.Environment.
+func (l *Loop) GetProcessorTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It fails only for invalid arguments.
+	return time.Duration(used.Nano())
+}
 
 // GetRandom implements env.Environment.
 func (l *Loop) GetRandom() *rand.Rand { return l.random }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -73,7 +74,7 @@ func (r *replica) settlePlan(view *membership.View) (isSettled bool) {
 func (r *replica) reconcileMembership() bool {
 	p, l := r.partition, r.leadership
 	if r.group.GetTransferTarget() != 0 {
-		if p.now.Sub(l.transferAt) > timing.TransferTimeout {
+		if p.now.Sub(l.transferAt) > r.getTransferTimeout() {
 			r.group.AbortTransfer()
 			r.markDirty()
 		}
@@ -119,6 +120,14 @@ func (r *replica) reconcileMembership() bool {
 	return true
 }
 
+// getTransferTimeout allows for the late ticks of a slow node, whose own inbox delays the acknowledgment of the target.
+func (r *replica) getTransferTimeout() time.Duration {
+	if p := r.partition; p.isSlow && r.getMemberHealth(r.group.GetTransferTarget()).Has(membership.Stable) {
+		return timing.TransferTimeout + min(p.timeoutExtension, timing.MaxTimeoutExtension)
+	}
+	return timing.TransferTimeout
+}
+
 // correctSites must precede the use of a configuration from the log. At cluster version 2, a switchover could record a
 // third voter in the wrong site, with which one site would satisfy the two-site rule.
 func (r *replica) correctSites() {
@@ -147,6 +156,10 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 		return false
 	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
 		return false // The writes of the shard would wait behind the backlog of the node's other shards.
+	case step.TransferTo != 0 && p.isSlow && p.getPeer(step.TransferTo.GetNode()).UnshiftedEchoedAt < p.slownessChangedAt:
+		return false // The target's next heartbeat may say that it has become slow too.
+	case step.TransferTo != 0 && p.isSlow && p.load.IsHandingOver(p.now):
+		return true // The backlog grows for as long as the node leads, and late ticks would stretch the pacing.
 	case step.Config != nil && slices.ContainsFunc(step.Config.Members, func(m raft.Member) bool { return m.LogOnly }):
 		return r.reserveThirdVoterStep(view)
 	default:
@@ -193,7 +206,7 @@ func (r *replica) buildView() *membership.View {
 		Leader: r.group.GetID(), Members: view.Members[:0], NextSerial: config.NextSerial,
 		IsTwoSite: r.group.IsTwoSiteRuleActive(),
 		IsAsync:   r.GetStateID().GetMode() == base.ModeAsync, HasBareMajority: r.leadership.hasBareMajority,
-		IsImportedAlone: r.isImportedAlone(),
+		IsImportedAlone: r.isImportedAlone(), HasBacklog: p.hasSlowBacklog,
 	}
 	for _, member := range config.Members {
 		view.Members = append(view.Members, membership.Member{

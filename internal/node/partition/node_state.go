@@ -31,8 +31,9 @@ type nodeState struct {
 	isStopping bool
 	// isStallAnnounced is set while the node tells its peers that its disk is stalled.
 	isStallAnnounced bool
-	// isSlow is set while the node is much slower than the others of its site.
-	isSlow bool
+	// isSlow is set while the node is much slower than the others of its site. It last changed at slownessChangedAt.
+	isSlow            bool
+	slownessChangedAt env.Instant
 	// timeoutExtension is added to timing.DiskTimeout while the node is starved of CPU or its site's disks are slow.
 	timeoutExtension time.Duration
 	disk             logcomparison.DiskVerification
@@ -134,7 +135,10 @@ func (p *Partition) SetStallAnnounced(isAnnounced bool) {
 
 // SetSlow says whether the node is much slower than the others of its site. Its leaders then hand over within the site.
 func (p *Partition) SetSlow(isSlow bool) {
-	p.isSlow = isSlow
+	p.isSlow, p.slownessChangedAt = isSlow, p.now
+	if isSlow {
+		p.load.BeginHandover(p.now)
+	}
 	p.invalidatePlans()
 }
 

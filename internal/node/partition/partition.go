@@ -76,9 +76,10 @@ type Partition struct {
 	heldUndos   heldUndos
 	reads       readQueue
 	// recentReads are not overdue yet. They are in the order of their arrival.
-	recentReads   []*pendingRead
-	catchUp       *catchup.Manager
-	load          overload.Limiter
+	recentReads []*pendingRead
+	catchUp     *catchup.Manager
+	load        overload.Limiter
+	slowBacklogState
 	archive       archiveLimiter
 	history       retention.Expirer
 	repair        *repair.Manager
@@ -133,6 +134,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.keyExpiry.RunTick()
 	p.jobs.RunTick(p.now, jobNetwork{p})
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
+	p.updateSlowBacklog()
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.traffic.RunTick(p.now)
 }

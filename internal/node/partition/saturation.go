@@ -1,16 +1,20 @@
 package partition
 
 import (
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/node/shardstatus"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/overload"
 )
 
 // saturatedWriteCount is the number of unfinished writes from which they, and no fault, explain a node's latency.
 const saturatedWriteCount = 4096
 
-// DescribeLoad reports whether the partition has a long queue of writes, and whether it refuses some.
-func (p *Partition) DescribeLoad() (isSaturated, isShedding bool) {
-	return p.load.GetQueueLength() >= saturatedWriteCount, p.load.IsShedding()
+// DescribeLoad returns a liveness.Load with the state of the queue of writes.
+func (p *Partition) DescribeLoad() liveness.Load {
+	return liveness.Load{
+		IsSaturated: p.load.GetQueueLength() >= saturatedWriteCount, HasBacklog: p.load.HasBacklog(), IsShedding: p.load.IsShedding(),
+	}
 }
 
 // GetAllowances returns the limits for the caller's queues of writes and reads.
@@ -42,4 +46,22 @@ func (p *Partition) countBlockedWrites() (count int) {
 		}
 	}
 	return count
+}
+
+// slowBacklogState concerns a slow node whose writes have a backlog although it has handed over what it can, because the other
+// primary voter of some shards is slow too. Following costs most of what leading does, so the node postpones that work.
+type slowBacklogState struct {
+	// hasSlowBacklog is set for timing.FailoverInterval after slowBacklog, the latest tick with such a backlog.
+	hasSlowBacklog bool
+	slowBacklog    liveness.Contact
+}
+
+func (p *Partition) updateSlowBacklog() {
+	if p.isSlow && p.leaderCount > 0 && p.load.HasBacklog() {
+		p.slowBacklog.RecordMessage(p.now)
+	}
+	if hasSlowBacklog := p.leaderCount > 0 && p.slowBacklog.IsLive(p.now, timing.FailoverInterval); hasSlowBacklog != p.hasSlowBacklog {
+		p.hasSlowBacklog = hasSlowBacklog
+		p.invalidatePlans()
+	}
 }

@@ -158,7 +158,7 @@ func (d *Detector) IsNetworkStalled(now env.Instant) bool {
 		timeout = timing.DegradedAfter
 	} else if d.isReportedSlow(now) {
 		if !d.congestion.IsLive(now, d.congestionHold) {
-			d.congestionHold = computeNextHold(d.congestionHold, now.Sub(d.congestion.GetInstant()))
+			d.congestionHold = computeNextHold(d.congestionHold, now.Sub(d.congestion.GetInstant()), timing.MaxSlownessHold)
 		}
 		d.congestion.RecordMessage(now)
 	}

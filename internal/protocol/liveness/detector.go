@@ -27,8 +27,11 @@ type Detector struct {
 	// startedAt is when this process began to receive. No peer counts as absent for the time before it.
 	startedAt env.Instant
 	// peers is sorted by ID.
-	peers    []*Peer
-	slowness slownessMonitor
+	peers      []*Peer
+	slowness   slownessMonitor
+	throttling throttlingMonitor
+	// hasBacklog is set if writes waited or were refused at the last tick.
+	hasBacklog bool
 	// lateProbe is the latest tick at which the probe of any peer was late.
 	lateProbe Contact
 	// congestion is the latest tick at which the peers agreed that their probes of this node are slow. It counts
@@ -101,13 +104,34 @@ func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.He
 func (d *Detector) UpdateSlowness(now env.Instant) bool {
 	d.measureOverload(now)
 	var sitePeaks []int
+	var partnerLoads []processorLoad
+	hasBacklog := d.hasBacklog
 	for _, p := range d.peers {
-		if p.Site == d.site && p.health.Has(membership.Reachable) {
-			sitePeaks = append(sitePeaks, p.peakCount)
+		if !p.health.Has(membership.Reachable) {
+			continue
+		}
+		hasBacklog = hasBacklog || p.hasBacklog // Those writes may wait for this node's vote.
+		if p.Site != d.site {
+			continue
+		}
+		sitePeaks = append(sitePeaks, p.peakCount)
+		if p.hasLoad && !p.declaresSlowness {
+			partnerLoads = append(partnerLoads, p.load)
 		}
 	}
 	d.slowness.updateVerdict(now, sitePeaks)
-	return d.slowness.isSlow
+	d.throttling.updateVerdict(now, partnerLoads, hasBacklog)
+	return d.declaresSlowness()
+}
+
+func (d *Detector) declaresSlowness() bool { return d.slowness.isSlow || d.throttling.isThrottled }
+
+// DescribeSlowness returns the measurements behind the last result of UpdateSlowness, as attributes of a log record.
+func (d *Detector) DescribeSlowness() []any {
+	return []any{
+		"slow", d.declaresSlowness(), "throttled", d.throttling.isThrottled, "late_episode_count", len(d.slowness.episodes),
+		"tick_delay_percent", int(100 * d.throttling.recent.tickDelayShare), "cpu_percent", int(100 * d.throttling.recent.processorUsage),
+	}
 }
 
 // GetNextExpiry returns the first instant after now at which a reachable peer reaches timing.FastSuspectTimeout.

@@ -194,7 +194,7 @@ func TestOverloadDisablesFastDetection(t *testing.T) {
 		f := newFixture()
 		f.exchangeHeartbeats(timing.StableAfter, nil)
 		f.now = f.now.Add(timing.FastSuspectTimeout)
-		f.ObserveLoad(f.now, false, overloadedNode == "self")
+		f.ObserveLoad(f.now, Load{IsShedding: overloadedNode == "self"})
 		h := f.makeEcho()
 		if overloadedNode == "other peer" {
 			h.peakCount = overloadedPeakCount
@@ -210,7 +210,7 @@ func TestOnlyLastingOverloadExtendsTheDiskTimeout(t *testing.T) {
 	runTicks := func(duration time.Duration, isSaturated bool) (diskTimeout time.Duration) {
 		for range duration / timing.TickInterval {
 			f.now = f.now.Add(timing.TickInterval)
-			f.ObserveLoad(f.now, isSaturated, false)
+			f.ObserveLoad(f.now, Load{IsSaturated: isSaturated})
 			f.UpdateSlowness(f.now)
 		}
 		return timing.DiskTimeout + f.GetDiskTimeoutExtension()

@@ -21,7 +21,13 @@ const (
 	slowFlag = 1 << iota
 	slowProbeFlag
 	onlyLatePeerFlag
+	// loadFlag and backlogFlag need version.V6.
+	loadFlag
+	backlogFlag
 )
+
+// loadScale is the encoding of 1 in the fields of a processorLoad.
+const loadScale = 1000
 
 // Heartbeat is the periodic message between storage nodes. The sender sets the exported fields except Witness,
 // and Detector.PrepareHeartbeat sets the others.
@@ -32,6 +38,8 @@ type Heartbeat struct {
 	IsAttached bool
 	// IsStopping is set while the sender hands its roles over before a planned stop.
 	IsStopping bool
+	// HasLoad is set if the heartbeat carries load and hasBacklog, which needs version.V6.
+	HasLoad bool
 	// SyncLatency is the duration of the sender's log writes.
 	SyncLatency time.Duration
 	// Witness is what the sender remembers about the receiver's disk.
@@ -50,9 +58,12 @@ type Heartbeat struct {
 	timeoutExtension time.Duration
 	// lateDelay is the delay of the receiver's worst late heartbeat since the sender's previous one, or zero.
 	lateDelay time.Duration
-	// isSlow and peakCount are those of the sender's slownessMonitor.
+	// isSlow is the sender's result of UpdateSlowness, and peakCount is that of its slownessMonitor.
 	isSlow    bool
 	peakCount int
+	// load is that of the sender's throttlingMonitor, and hasBacklog that of its Detector.
+	load       processorLoad
+	hasBacklog bool
 	// hasSlowProbe is set if the sender's probes of the receiver have been slow since its previous heartbeat.
 	hasSlowProbe bool
 	// isOnlyLatePeer is set with hasSlowProbe if those of all other nodes in the receiver's site have been in time.
@@ -78,7 +89,17 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	if h.isOnlyLatePeer {
 		flags |= onlyLatePeerFlag
 	}
+	if h.HasLoad {
+		flags |= loadFlag
+	}
+	if h.hasBacklog {
+		flags |= backlogFlag
+	}
 	buffer = codec.AppendUvarint(append(codec.AppendUvarint(buffer, h.lateDelay), flags), h.peakCount)
+	if h.HasLoad {
+		buffer = codec.AppendUvarint(buffer, uint64(h.load.tickDelayShare*loadScale))
+		buffer = codec.AppendUvarint(buffer, uint64(h.load.processorUsage*loadScale))
+	}
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
 		buffer = codec.AppendUvarint(buffer, id)
@@ -104,7 +125,12 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 	}
 	flags := reader.ReadUint8()
 	h.isSlow, h.hasSlowProbe, h.isOnlyLatePeer = flags&slowFlag != 0, flags&slowProbeFlag != 0, flags&onlyLatePeerFlag != 0
+	h.HasLoad, h.hasBacklog = flags&loadFlag != 0, flags&backlogFlag != 0
 	h.peakCount = int(reader.ReadUvarint())
+	if h.HasLoad {
+		h.load.tickDelayShare = float64(reader.ReadUvarint()) / loadScale
+		h.load.processorUsage = float64(reader.ReadUvarint()) / loadScale
+	}
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
 	}
@@ -120,7 +146,10 @@ func (p *Peer) NeedsHeartbeats(now env.Instant) bool {
 func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.sentAt, h.Witness, h.isNeighbor, h.timeoutExtension = now, to.Witness, to.IsNeighbor, d.extension
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
-	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.slowness.isSlow, d.slowness.getAnnouncedPeak(now)
+	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.declaresSlowness(), d.slowness.getAnnouncedPeak(now)
+	if h.HasLoad {
+		h.load, h.hasBacklog = d.throttling.getAnnouncedLoad(), d.hasBacklog
+	}
 	for _, p := range d.peers {
 		if p.health.Has(membership.Steady) {
 			h.steadyPeers = append(h.steadyPeers, p.ID)
@@ -196,6 +225,7 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency
 	p.timeoutExtension, p.steadyPeers = h.timeoutExtension, h.steadyPeers
 	p.declaresSlowness, p.peakCount = h.isSlow, h.peakCount
+	p.hasLoad, p.load, p.hasBacklog = h.HasLoad, h.load, h.hasBacklog
 	if h.hasSlowProbe {
 		p.slowProbeReport.RecordMessage(now)
 	}

@@ -33,6 +33,7 @@ type slownessMonitor struct {
 	// timing.EpisodeInterval apart, and are with different peers. The last one was with lastPeer.
 	episodes []env.Instant
 	lastPeer base.NodeID
+	lateness latenessHistory
 	// peakCount is the recent maximum of len(episodes). It last changed at peakAt.
 	peakCount int
 	peakAt    env.Instant
@@ -46,6 +47,7 @@ type slownessMonitor struct {
 }
 
 func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, delay time.Duration) {
+	m.lateness.recordLateExchange(now, delay)
 	if count := len(m.episodes); count > 0 && (peer == m.lastPeer || now.Sub(m.episodes[count-1]) < timing.EpisodeInterval) {
 		return
 	}
@@ -55,13 +57,23 @@ func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, 
 	}
 }
 
-// ObserveLoad should precede UpdateSlowness. isSaturated says that the node has a long queue of writes, and isShedding
-// that it refuses some.
-func (d *Detector) ObserveLoad(now env.Instant, isSaturated, isShedding bool) {
-	if isSaturated {
+// Load is what a node measures about itself at a tick.
+type Load struct {
+	// TickDelay is how late the tick runs, and ProcessorTime the CPU time that the process has used since its start.
+	TickDelay, ProcessorTime time.Duration
+	// IsSaturated says that the node has many unfinished writes, HasBacklog that they are many for its throughput, and
+	// IsShedding that it refuses some.
+	IsSaturated, HasBacklog, IsShedding bool
+}
+
+// ObserveLoad must precede UpdateSlowness.
+func (d *Detector) ObserveLoad(now env.Instant, load Load) {
+	d.throttling.recordTick(now, load.TickDelay, load.ProcessorTime)
+	d.hasBacklog = load.HasBacklog || load.IsShedding
+	if load.IsSaturated {
 		d.slowness.saturation.RecordMessage(now)
 	}
-	if isSaturated || isShedding {
+	if load.IsSaturated || load.IsShedding {
 		d.slowness.overload.RecordMessage(now)
 	}
 }
@@ -79,6 +91,7 @@ func (m *slownessMonitor) getAnnouncedPeak(now env.Instant) int {
 // that they share, such as a slow link or a busy host, thus makes none of them slow.
 func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 	m.episodes = slices.DeleteFunc(m.episodes, func(at env.Instant) bool { return now.Sub(at) > timing.SlownessWindow })
+	m.lateness.expireIntervals(now)
 	count := len(m.episodes)
 	if count >= m.peakCount {
 		m.peakCount, m.peakAt = count, now
@@ -94,9 +107,9 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 		slices.Sort(sitePeaks)
 		sitePeak = sitePeaks[len(sitePeaks)/2]
 	}
-	// Giving the roles of a saturated node to another would only saturate that one.
-	canHandOver := len(sitePeaks) > 0 && !m.saturation.IsLive(now, timing.SlownessWindow)
-	if !canHandOver || count < minSlowEpisodeCount || count <= episodeFactor*sitePeak {
+	// The queue of a saturated node delays its exchanges, so only the throttlingMonitor can tell its load from a fault.
+	isFault := m.isSlow || m.lateness.showsFault() && !m.saturation.IsLive(now, timing.SlownessWindow)
+	if len(sitePeaks) == 0 || !isFault || count < minSlowEpisodeCount || count <= episodeFactor*sitePeak {
 		if m.isSlow && now.Sub(m.exceededAt) >= m.holdDuration {
 			// The excess over sitePeak came from this node's fault, which has ended. It would delay the detection of a
 			// silent peer, and prevent the verdict of a slow one.
@@ -105,16 +118,16 @@ func (m *slownessMonitor) updateVerdict(now env.Instant, sitePeaks []int) {
 		return
 	}
 	if !m.isSlow {
-		m.holdDuration = computeNextHold(m.holdDuration, now.Sub(m.exceededAt))
+		m.holdDuration = computeNextHold(m.holdDuration, now.Sub(m.exceededAt), timing.MaxSlownessHold)
 	}
 	m.isSlow, m.exceededAt = true, now
 }
 
 // computeNextHold returns how long a node gives up its roles for a fault that returns after interval. A node may be
-// slow only under the load of its roles, so each relapse doubles that time.
-func computeNextHold(previous, interval time.Duration) time.Duration {
-	if interval > 2*timing.MaxSlownessHold {
+// slow only under the load of its roles, so each relapse doubles that time, up to maxHold.
+func computeNextHold(previous, interval, maxHold time.Duration) time.Duration {
+	if interval > 2*maxHold {
 		previous = 0
 	}
-	return min(max(2*previous, timing.SlownessWindow), timing.MaxSlownessHold)
+	return min(max(2*previous, timing.SlownessWindow), maxHold)
 }

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // recordEpisodes records count late exchanges from start on, with peerCount peers in turn. It returns the last instant.
@@ -56,11 +54,11 @@ func TestRelapseDoublesTheHold(t *testing.T) {
 func TestLoadMovesNoRoles(t *testing.T) {
 	var saturated, shedding, partner Detector
 	now := env.Instant(time.Hour)
-	saturated.ObserveLoad(now, true, false)
+	saturated.ObserveLoad(now, Load{IsSaturated: true})
 	recordEpisodes(&saturated.slowness, now, 20, 2, 0)
 	require.False(t, saturated.slowness.isSlow)
 
-	shedding.ObserveLoad(now, false, true)
+	shedding.ObserveLoad(now, Load{IsShedding: true})
 	recordEpisodes(&partner.slowness, now, 20, 2, shedding.slowness.getAnnouncedPeak(now))
 	require.False(t, partner.slowness.isSlow)
 	recordEpisodes(&shedding.slowness, now, 20, 2, 0)
@@ -88,12 +86,34 @@ func TestPeakOfSharedFaultDecaysWithinTheBackoff(t *testing.T) {
 	require.Less(t, now.Sub(start), timing.FastDetectionBackoff)
 }
 
-// The queue of a node that lacks CPU time saturates it, although its partners are idle.
-func TestKnownIssueThrottledNodeKeepsLeaderships(t *testing.T) {
-	var throttled, partner Detector
-	now := env.Instant(time.Hour)
-	throttled.ObserveLoad(now, true, true)
-	recordEpisodes(&throttled.slowness, now, 20, 2, partner.slowness.getAnnouncedPeak(now))
-	require.GreaterOrEqual(t, len(throttled.slowness.episodes), minSlowEpisodeCount)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, throttled.slowness.isSlow) })
+func TestSaturationDoesNotEndVerdict(t *testing.T) {
+	var d Detector
+	now := recordEpisodes(&d.slowness, env.Instant(time.Hour), minSlowEpisodeCount, 2, 0)
+	for range 4 {
+		d.ObserveLoad(now, Load{IsSaturated: true})
+		now = recordEpisodes(&d.slowness, now, 10, 2, 0)
+		require.True(t, d.slowness.isSlow)
+	}
+}
+
+func TestScatteredEpisodesAreNoFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		count           int
+		interval, delay time.Duration
+		expected        bool
+	}{
+		"four scattered severe delays":   {4, time.Second, 2 * severeDelay, false},
+		"nine scattered short delays":    {9, time.Second / 2, SlowMargin, false},
+		"four consecutive severe delays": {4, timing.EpisodeInterval, 2 * severeDelay, true},
+		"six scattered severe delays":    {6, 800 * time.Millisecond, 2 * severeDelay, true},
+	} {
+		var m slownessMonitor
+		for index := range test.count {
+			now := env.Instant(time.Hour).Add(time.Duration(index) * test.interval)
+			m.recordLateExchange(now, base.NodeID(1+index%2), test.delay)
+			m.updateVerdict(now, []int{0})
+		}
+		require.GreaterOrEqual(t, len(m.episodes), minSlowEpisodeCount, name)
+		require.Equal(t, test.expected, m.isSlow, name)
+	}
 }

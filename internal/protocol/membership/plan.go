@@ -83,6 +83,8 @@ type View struct {
 	HasBareMajority bool
 	// IsImportedAlone is set while the leader is the only voter of an imported shard.
 	IsImportedAlone bool
+	// HasBacklog is set while the leader's node is Slow, and writes wait there.
+	HasBacklog bool
 	// Host is a store of the primary site that can take a log-only member, or zero; see NeedsHost.
 	Host base.StoreID
 }

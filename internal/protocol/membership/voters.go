@@ -172,12 +172,20 @@ func (v *View) planVoterSet(voters []base.ReplicaID) Step {
 func (v *View) chooseSuccessor(isAccepted func(*Member) bool) (successor base.ReplicaID) {
 	for i := range v.Members {
 		member := &v.Members[i]
-		isFit := member.ID != v.Leader && member.Voter && member.IsCurrent && member.Health.Has(Steady) && member.Health.isUsable()
+		isFit := member.ID != v.Leader && member.Voter && member.IsCurrent && member.Health.Has(Steady) &&
+			(member.Health.isUsable() || v.sharesBacklog(member))
 		if isFit && !member.LacksData && isAccepted(member) && (successor == 0 || v.findSlot(member.ID) < v.findSlot(successor)) {
 			successor = member.ID
 		}
 	}
 	return successor
+}
+
+// sharesBacklog reports whether member takes its own leadership back although it is slow. If it became slow before the leader, it
+// has left all the shards that the two share to a node that cannot serve them either.
+func (v *View) sharesBacklog(member *Member) bool {
+	return v.HasBacklog && member.Health.Has(Slow) && v.findSlot(member.ID) == topology.SlotLeader &&
+		v.findSlot(v.Leader) == topology.SlotPrimaryVoter
 }
 
 // planTransfer moves leadership away from a leader that is degraded or alone in having lost the other
@@ -210,7 +218,7 @@ func (v *View) planTransfer() Step {
 	}
 	return v.planLayoutTransfer(func(m *Member) bool {
 		isBetterSite := m.Site != leader.Site && m.Site == v.Targets[topology.SlotLeader].Site
-		return keepsContact(m) && v.findSlot(m.ID) < v.findSlot(v.Leader) && (isBetterSite || m.Health.Has(Stable)) &&
+		return keepsContact(m) && v.findSlot(m.ID) < v.findSlot(v.Leader) && (isBetterSite || m.Health.Has(Stable) || v.sharesBacklog(m)) &&
 			v.findSlot(m.ID) < topology.SlotSecondaryVoter
 	})
 }

@@ -19,6 +19,9 @@
 // unreachable or catching up. After a peer's failure it applies only if it was saturated before, and then omits none. No
 // refusals start in the first 3 s of a delay that the probes attribute to one peer in the other site.
 //
+// A node that has just declared itself slow starts no refusals for 3 s, and doubles its first window: most of its queue is
+// about to be redirected.
+//
 // Writes come first:
 //
 //   - Reads have their own queues, of 32,768 requests, and are shed separately. One iteration of the loop admits 256, or

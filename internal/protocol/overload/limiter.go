@@ -6,6 +6,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 const (
@@ -77,6 +78,8 @@ type Limiter struct {
 	exemptSize int
 	// isPeerSuspected is the value of the last ObserveSuspicion.
 	isPeerSuspected bool
+	// handoverDeadline ends the period of the last BeginHandover.
+	handoverDeadline env.Instant
 	// limit is zero unless load is being shed.
 	limit int
 	// refusedAt is when limit was set, or last refused a request.
@@ -124,7 +127,11 @@ func (l *Limiter) HasRoomAfter(count, size int) bool {
 
 // GetAllowance returns the current limits for the queue in front of the Limiter.
 func (l *Limiter) GetAllowance() Allowance {
-	allowance := Allowance{StartCount: max(l.concurrency.getSize(l.completedCount)-l.acceptedCount, 0), QueueCount: NoLimit}
+	windowSize := l.concurrency.getSize(l.completedCount)
+	if l.windowStart < l.handoverDeadline && windowSize != NoLimit {
+		windowSize *= 2 // Redirects must not wait for the writes that fill the window.
+	}
+	allowance := Allowance{StartCount: max(windowSize-l.acceptedCount, 0), QueueCount: NoLimit}
 	if l.limit != 0 {
 		freeCount := max(l.limit+l.blockedCount-l.acceptedCount, 0)
 		allowance = Allowance{StartCount: freeCount, QueueCount: freeCount}
@@ -147,6 +154,26 @@ func (l *Limiter) ObserveBlockedCount(count int) { l.observedBlockedCount = coun
 // ObserveSuspicion takes whether the requests may be waiting for a slow peer that is about to be replaced. The windows still
 // apply then, because the link may be saturated instead, but the queue in front of them starts no refusals.
 func (l *Limiter) ObserveSuspicion(isPeerSuspected bool) { l.isPeerSuspected = isPeerSuspected }
+
+// BeginHandover says that the node gives its leaderships away. Most of its queue will then be redirected, so for
+// timing.SlowHandoverTimeout it neither refuses requests nor counts the growth of that queue.
+func (l *Limiter) BeginHandover(now env.Instant) {
+	l.handoverDeadline, l.limit, l.refusedAt = now.Add(timing.SlowHandoverTimeout), 0, 0
+}
+
+// IsHandingOver reports whether the node has a backlog within the period of BeginHandover.
+func (l *Limiter) IsHandingOver(now env.Instant) bool {
+	return now < l.handoverDeadline && l.HasBacklog()
+}
+
+// HasBacklog reports whether the queue is longer than the completions of targetQueueDelay.
+func (l *Limiter) HasBacklog() bool {
+	return l.GetQueueLength()-l.blockedCount > l.getTargetQueueLength()
+}
+
+func (l *Limiter) getTargetQueueLength() int {
+	return max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
+}
 
 // setBlockedCount does not count the requests that return to the queue as its growth.
 func (l *Limiter) setBlockedCount(count int) {
@@ -199,7 +226,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
 	l.bytes.updateWindow(now, l.acceptedSize, l.exemptSize, l.waitingCount, isFailingOver, isStarved)
-	l.bytes.updateQueueLimit(l.isPeerSuspected)
+	l.bytes.updateQueueLimit(l.isPeerSuspected || now < l.handoverDeadline)
 	isFailingOver = isFailingOver && !isStarved
 	isStalled := isFailingOver && l.completedCount == 0
 	if isStalled {
@@ -223,7 +250,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	} else if duration < rampTime && l.measuredTime < warmupTime {
 		l.lowestCount = queueLength
 	}
-	if l.stalledAt != 0 && now.Sub(l.stalledAt) < resumeTime && !isStarved {
+	if l.stalledAt != 0 && now.Sub(l.stalledAt) < resumeTime && !isStarved || now < l.handoverDeadline {
 		l.lowestCount = queueLength
 	}
 	if queueLength <= l.previousCount {
@@ -238,7 +265,7 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	// Writes of a blocked shard can fill the limit, and must not keep the other shards from serving.
 	l.limit = 0
 	if l.refusedAt != 0 && now.Sub(min(l.refusedAt, l.completedAt)) < relaxAfter {
-		l.limit = max(minAcceptedLimit, int(l.throughput*targetQueueDelay.Seconds()))
+		l.limit = l.getTargetQueueLength()
 	}
 	l.windowStart, l.completedCount, l.hasFastRequest, l.previousCount = now, 0, false, queueLength
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 )
 
 // queueModel is a first-in, first-out server behind a Limiter, in steps of one millisecond.
@@ -131,4 +132,21 @@ func TestRecordedRefusalsKeepTheLimit(t *testing.T) {
 	require.Zero(t, m.refusedCount)
 	require.Equal(t, 50_000, m.completedCount)
 	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
+}
+
+// The capacity falls to a third of the arrivals. A handover that succeeds empties the queue within timing.SlowHandoverTimeout.
+func TestHandoverPostponesShedding(t *testing.T) {
+	var m queueModel
+	countArrivals := func() int { return 9 }
+	m.runFor(5*time.Second, 10, countArrivals)
+	require.False(t, m.limiter.HasBacklog())
+	m.runFor(500*time.Millisecond, 3, countArrivals)
+	require.True(t, m.limiter.HasBacklog())
+	m.limiter.BeginHandover(m.now)
+	require.True(t, m.limiter.IsHandingOver(m.now))
+	m.runFor(timing.SlowHandoverTimeout, 3, countArrivals)
+	require.Zero(t, m.refusedCount)
+	m.runFor(3*time.Second, 3, countArrivals)
+	require.False(t, m.limiter.IsHandingOver(m.now))
+	require.Positive(t, m.refusedCount)
 }

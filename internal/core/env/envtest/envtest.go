@@ -37,6 +37,7 @@ func NewEnvironment() *Environment {
 }
 
 func (e *Environment) GetInstant() env.Instant               { return e.Now }
+func (e *Environment) GetProcessorTime() time.Duration       { return 0 }
 func (e *Environment) GetWallTime() time.Time                { return time.Unix(0, int64(e.Now)) }
 func (e *Environment) GetRandom() *rand.Rand                 { return e.random }
 func (e *Environment) SetPeer(topology.Node)                 {}

@@ -1,0 +1,153 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
+)
+
+// journal/design/throttled-nodes.md has the measurements behind these values.
+const (
+	// A node is throttled if the tick delay that its own load does not explain exceeds delayShareFactor times the tickDelayShare
+	// of its site, plus sustainedDelayMargin. While writes have a backlog, backlogDelayMargin suffices, in either window.
+	delayShareFactor     = 2
+	backlogDelayMargin   = 0.08
+	sustainedDelayMargin = 0.2
+	// recoveryDelayMargin is the excess over the site's tickDelayShare that renews a verdict.
+	recoveryDelayMargin = 0.04
+	// A node whose processorUsage is at least fairUsageRatio times that of its site gets as much CPU time as the others.
+	fairUsageRatio = 0.75
+	// peakDelayDecayTime is the time constant of throttlingMonitor.peakDelayShare.
+	peakDelayDecayTime = 10 * time.Second
+)
+
+// processorLoad describes the CPU time of a node over a window.
+type processorLoad struct {
+	// tickDelayShare is the fraction of the time in which a tick was overdue.
+	tickDelayShare float64
+	// pauseShare is the part of tickDelayShare in which no thread of the process can have run. Heartbeats omit it.
+	pauseShare float64
+	// processorUsage is the CPU time of the process, in processors.
+	processorUsage float64
+}
+
+// tickSample covers the interval from one tick to the next, which ran at endedAt.
+type tickSample struct {
+	endedAt                        env.Instant
+	duration, delay, processorTime time.Duration
+}
+
+// throttlingMonitor decides whether this node gets less CPU time than it needs, and less than the others of its site. Its ticks
+// are late whether a host, a quota or another process withholds that time. Its own load delays them too, but then the
+// process uses as much CPU time as its partners, and would only overload them with its roles.
+type throttlingMonitor struct {
+	// samples ended within timing.LongThrottlingWindow. processorTime is the reading at tickAt, the latest tick.
+	samples       []tickSample
+	tickAt        env.Instant
+	processorTime time.Duration
+	// recent and sustained cover timing.ShortThrottlingWindow and timing.LongThrottlingWindow.
+	recent, sustained processorLoad
+	// peakDelayShare is the decaying maximum of sustained.tickDelayShare.
+	peakDelayShare float64
+
+	isThrottled bool
+	// exceededAt is when the tick delay last exceeded its limit. The verdict lasts for holdDuration after it.
+	exceededAt   env.Instant
+	holdDuration time.Duration
+}
+
+// recordTick takes a tick that runs delay after it was due, and the CPU time that the process has used so far.
+func (m *throttlingMonitor) recordTick(now env.Instant, delay, processorTime time.Duration) {
+	if m.tickAt != 0 {
+		duration := now.Sub(m.tickAt)
+		m.samples = slices.DeleteFunc(m.samples, func(s tickSample) bool { return now.Sub(s.endedAt) >= timing.LongThrottlingWindow })
+		m.samples = append(m.samples, tickSample{now, duration, max(delay, 0), processorTime - m.processorTime})
+		m.recent, m.sustained = m.measureLoad(now, timing.ShortThrottlingWindow), m.measureLoad(now, timing.LongThrottlingWindow)
+		m.peakDelayShare = max(m.peakDelayShare*(1-duration.Seconds()/peakDelayDecayTime.Seconds()), m.sustained.tickDelayShare)
+	}
+	m.tickAt, m.processorTime = now, processorTime
+}
+
+// measureLoad omits the sample with the longest delay, so that one pause of any duration has no effect.
+func (m *throttlingMonitor) measureLoad(now env.Instant, window time.Duration) processorLoad {
+	var total, longest tickSample
+	var pauseDuration time.Duration
+	for _, sample := range m.samples {
+		if now.Sub(sample.endedAt) >= window {
+			continue
+		}
+		if sample.delay > longest.delay {
+			sample, longest = longest, sample
+		}
+		total.duration += sample.duration
+		total.delay += sample.delay
+		total.processorTime += sample.processorTime
+		pauseDuration += max(sample.delay-sample.processorTime, 0)
+	}
+	if total.duration == 0 {
+		return processorLoad{}
+	}
+	// The few samples after a start or a long pause must not represent the whole window.
+	span := max(total.duration, window/2).Seconds()
+	return processorLoad{
+		tickDelayShare: total.delay.Seconds() / span,
+		pauseShare:     pauseDuration.Seconds() / span,
+		processorUsage: total.processorTime.Seconds() / total.duration.Seconds(),
+	}
+}
+
+// getAnnouncedLoad returns the processorLoad with which the peers compare themselves.
+func (m *throttlingMonitor) getAnnouncedLoad() processorLoad {
+	return processorLoad{tickDelayShare: max(m.recent.tickDelayShare, m.peakDelayShare), processorUsage: m.recent.processorUsage}
+}
+
+// computeSiteLoad returns the medians of partnerLoads, which must not be empty. Of two middle values it takes that of the node
+// with more CPU time, so that two throttled nodes do not hide each other.
+func computeSiteLoad(partnerLoads []processorLoad) processorLoad {
+	var delayShares, usages []float64
+	for _, load := range partnerLoads {
+		delayShares, usages = append(delayShares, load.tickDelayShare), append(usages, load.processorUsage)
+	}
+	slices.Sort(delayShares)
+	slices.Sort(usages)
+	return processorLoad{tickDelayShare: delayShares[(len(delayShares)-1)/2], processorUsage: usages[len(usages)/2]}
+}
+
+// updateVerdict compares this node with partnerLoads, those of the nodes that could take over its roles. hasBacklog says that
+// writes wait at this node or at a neighbor.
+func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []processorLoad, hasBacklog bool) {
+	if len(partnerLoads) > 0 {
+		site := computeSiteLoad(partnerLoads)
+		switch {
+		case m.isThrottled:
+			// A node without roles has no queue and needs little CPU time, so only its ticks show that the cause remains.
+			if m.sustained.tickDelayShare > site.tickDelayShare+recoveryDelayMargin {
+				m.exceededAt = now
+			}
+		case hasBacklog && max(m.recent.computeExcessDelay(site), m.sustained.computeExcessDelay(site)) > backlogDelayMargin:
+			m.startVerdict(now, timing.MinBacklogThrottlingHold)
+		case m.sustained.computeExcessDelay(site) > sustainedDelayMargin:
+			m.startVerdict(now, timing.SlownessWindow)
+		}
+	}
+	if m.isThrottled && now.Sub(m.exceededAt) >= m.holdDuration {
+		// The peak came from this node's fault, which has ended. It would prevent the verdict of a partner.
+		m.isThrottled, m.peakDelayShare = false, m.sustained.tickDelayShare
+	}
+}
+
+func (m *throttlingMonitor) startVerdict(now env.Instant, minHold time.Duration) {
+	m.holdDuration = max(computeNextHold(m.holdDuration, now.Sub(m.exceededAt), timing.MaxThrottlingHold), minHold)
+	m.isThrottled, m.exceededAt = true, now
+}
+
+// computeExcessDelay returns the share of tick delay that neither the node's own load nor the jitter of its site explains.
+func (l processorLoad) computeExcessDelay(site processorLoad) float64 {
+	delayShare := l.pauseShare
+	if l.processorUsage < fairUsageRatio*site.processorUsage {
+		delayShare = l.tickDelayShare
+	}
+	return delayShare - delayShareFactor*site.tickDelayShare
+}

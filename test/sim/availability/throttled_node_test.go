@@ -1,0 +1,151 @@
+package availability
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// unevenCluster is a settled cluster whose nodes all pause for up to 60 ms, about twice a second.
+type unevenCluster struct {
+	*sim.Cluster
+	log *strings.Builder
+	// throttlingPeriods has the nodes that are paused for 70% of each such period instead.
+	throttlingPeriods map[*sim.Process]time.Duration
+	isStopped         bool
+}
+
+func runUnevenCluster(t *testing.T, script func(c *unevenCluster)) {
+	t.Parallel()
+	var log strings.Builder
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 12, Log: &log}, func(cluster *sim.Cluster) {
+		c := &unevenCluster{Cluster: cluster, log: &log, throttlingPeriods: map[*sim.Process]time.Duration{}}
+		c.WaitUntilSettled()
+		for _, p := range c.GetNodes() {
+			c.runPauseCycle(p)
+		}
+		c.RunFor(2 * timing.StableAfter)
+		c.StartClients(2, 200*time.Millisecond)
+		script(c)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		c.isStopped = true
+		c.RunFor(time.Second)
+		c.Converge()
+	})
+}
+
+func (c *unevenCluster) runPauseCycle(p *sim.Process) {
+	if c.isStopped {
+		return
+	}
+	pause, interval := c.DrawDuration(0, 60*time.Millisecond), c.DrawDuration(0, time.Second)
+	if period := c.throttlingPeriods[p]; period != 0 {
+		pause, interval = period*7/10, c.DrawDuration(period/4, period*7/20)
+	}
+	p.Pause()
+	c.Schedule(pause, p.Resume)
+	c.Schedule(pause+interval, func() { c.runPauseCycle(p) })
+}
+
+// countVerdicts returns how often p has declared itself slow.
+func (c *unevenCluster) countVerdicts(p *sim.Process) int {
+	return strings.Count(c.log.String(), fmt.Sprintf(`%s msg="changed the latency state" slow=true`, p))
+}
+
+// countLeaderships returns the number of shards that p leads, and whose first slot has layoutLeader unless that is nil.
+func (c *unevenCluster) countLeaderships(p, layoutLeader *sim.Process) (count int) {
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		if c.FindLeader(shard) == p && (layoutLeader == nil || c.GetLayout(shard)[topology.SlotLeader] == layoutLeader) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasRoleInShardZero reports whether the commits of shard 0 wait for p.
+func (c *unevenCluster) hasRoleInShardZero(p *sim.Process) bool {
+	leader := c.FindLeader(0)
+	return leader == nil || leader == p || p.Spec.Site != leader.Spec.Site && simtest.IsVoterIn(leader.GetGroup(0), p)
+}
+
+func TestThrottledNodeHandsOverOnce(t *testing.T) {
+	for role, slot := range commitSlots {
+		for _, period := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprintf("%s period=%s", role, period), func(t *testing.T) {
+				runUnevenCluster(t, func(c *unevenCluster) {
+					victim := c.GetLayout(0)[slot]
+					c.throttlingPeriods[victim] = period
+					c.RunFor(2 * timing.LongThrottlingWindow)
+					for range 30 {
+						require.False(t, c.hasRoleInShardZero(victim))
+						require.Zero(t, c.countLeaderships(victim, nil))
+						c.RunFor(time.Second)
+					}
+					require.Equal(t, 1, c.countVerdicts(victim))
+					delete(c.throttlingPeriods, victim)
+					c.PollUntil("the roles to return", time.Minute, func() bool { return c.hasRoleInShardZero(victim) })
+				})
+			})
+		}
+	}
+}
+
+func TestThrottledSiteDoesNotHandOverInCircles(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		for _, p := range c.GetSiteNodes(0) {
+			c.throttlingPeriods[p] = 100 * time.Millisecond
+		}
+		c.RunFor(time.Minute)
+		for _, p := range c.GetSiteNodes(0) {
+			require.LessOrEqual(t, c.countVerdicts(p), 1, "node=%s", p)
+			require.Positive(t, c.countLeaderships(p, nil), "node=%s", p)
+		}
+	})
+}
+
+// requireLaggingFollower checks that p does not take an entry that commits without it.
+func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
+	shard := base.ShardID(0)
+	for p.GetGroup(shard) == nil || c.countVerdicts(c.FindLeader(shard)) > 0 {
+		shard++
+	}
+	attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
+	c.RunFor(300 * time.Millisecond)
+	require.Equal(t, command.CodeOK, attempt.Response.Code)
+	require.Less(t, p.GetGroup(shard).GetLastID().Index, attempt.Entry.Index)
+}
+
+// The first node leaves the shards of both to the second. Once that has a backlog, each leads its own, and it follows no other.
+func TestThrottledPartnersShareTheirLeaderships(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		first, second := c.GetLayout(0)[topology.SlotLeader], c.GetLayout(0)[topology.SlotPrimaryVoter]
+		for _, p := range []*sim.Process{first, second} {
+			c.throttlingPeriods[p] = 100 * time.Millisecond
+			c.RunFor(3 * timing.LongThrottlingWindow)
+			require.Equal(t, 1, c.countVerdicts(p), "node=%s", p)
+		}
+		require.Same(t, second, c.FindLeader(0))
+		second.DiskLatency = 200 * time.Millisecond
+		for range 600 {
+			c.StartAttempt(second, c.NewPut(0, 0), c.CompleteOperation)
+		}
+		c.PollUntil("the leaderships to return", 3*time.Second, func() bool { return c.countLeaderships(second, first) == 0 })
+		c.requireLaggingFollower(t, second)
+		second.DiskLatency = 0
+		for range 20 {
+			c.RunFor(time.Second)
+			require.Same(t, first, c.FindLeader(0))
+			require.Positive(t, c.countLeaderships(second, second))
+		}
+	})
+}
