@@ -130,6 +130,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cost of a sweep and of CI](design/simulation-cost.md)
 - [A third voter represents the primary site](design/site-representative.md)
 - [Slow and silent nodes](design/slow-and-silent-nodes.md)
+- [Throttled nodes](design/throttled-nodes.md)
 - [Backups of one snapshot, incremental backups and revert](design/snapshot-backups.md)
 - [Snapshot times when clocks differ](design/snapshot-clock-skew.md)
 - [The position of a snapshot](design/snapshot-position.md)

@@ -1,0 +1,60 @@
+# Throttled nodes
+
+## Problem
+
+A node that lost 70% of its CPU time [kept its leaderships](../bugs/throttled-node-keeps-leaderships.md). The limiter starts to refuse 1.5 to 2 s after such an onset, so the roles must have moved by then.
+A node that is saturated by its own load must keep them: an earlier rule that moved those [halved the peak](slow-and-silent-nodes.md#a-slow-node).
+
+## The signal
+
+Six nodes with one core each and 2,000 shards, on a machine that other programs kept at a load average of 35 to 130. The ranges are those of samples of 0.5 s.
+
+| Primary node | Share of the time with an overdue tick | CPU time, cores | Its partners' CPU time |
+|---|---|---|---|
+| 90,000 writes/s | 0 to 3%; up to 15% with pauses of 6% of the time | 0.6 to 0.9 | The same |
+| The closed-loop peak, 134,000 writes/s | 1 to 15% | 0.8 to 1.0 | The same |
+| Three busy loops on its core | 25 to 91% | 0.25 | 0.55 to 0.9 |
+| The same after its handover | 15 to 45% | 0.25 | |
+| Paused for 7 of every 10 ms | 7 to 51% | 0.4 | 0.55 to 0.9 |
+
+Tick delay alone overlaps with that of load, and CPU time alone is also low at a node that waits for a peer. Together they separate the cases. The delay persists after the handover, so it also decides the return.
+A pause in which the process used no CPU time needs no comparison of CPU times, which covers idle clusters.
+
+| Option | Judgment |
+|---|---|
+| Hand over when this node has a backlog and its partners have none | Not built. The window of a closed loop gathers at the slowest node, however small the difference |
+| Steal time, run queue delay or pressure from `/proc` | Not built. They miss pauses and quotas, or count the node's own threads |
+| A thread that spins and measures its gaps | Not built. It starts only while the process runs, and a relieved node stays below its quota |
+| **Tick delay and CPU time against the partners' medians** | A verdict 0.5 to 0.9 s after the onset, and 1.6 s in one run; before, 8 to 12 s |
+
+## The handover
+
+| Evidence | Change | Result |
+|---|---|---|
+| 64 transfers a tick need 11 ticks, and those take 100 ms or more | No pacing during a backlog | 667 leaderships move in 0.1 to 0.6 s |
+| The verdict can follow the first refusals, and a limit also refuses what would be redirected | No refusals for 3 s, and twice the window | Not measured alone |
+| One iteration can outlast the timeout of a transfer, whose repetition waits 1.2 s | A slow node extends that timeout | Not measured alone |
+| With pauses of 700 ms a second, the short window holds one pause, which is omitted | A backlog also lowers the margin of the long window | A verdict after 2 s instead of 3 |
+
+## Two throttled partners
+
+Their common shards have no healthy primary voter. A leader in the other site would still wait for one of them. In a site of three nodes those are half of their shards, and with the default scatter width a quarter.
+A handover also saves less than we assumed: at the peak, following a write costs about 8 µs and leading it 13, and the node still follows every shard that it has given away.
+
+Two of three primary nodes at 30%, with 50,000 writes/s for 8 or 12 s. The changes are cumulative.
+
+| Change | Failed writes | Longest stall, s |
+|---|---|---|
+| The verdict alone | 2,416; 22,196 | 5.9; 3.8 |
+| No handover to a partner with half of this node's tick delay. Removed: the second node's delay was often still low | 85,674; 29,503 | 7.7; 2.1 |
+| A slow node with a backlog drops the entries that no client waits for | 64,540; 0 | 6.9; 5.8 |
+| **It also pauses its catch-up, and returns a slow partner's own leaderships** | 0; 0; 0 | 1.1; 4.1; 3.2 |
+
+The long stalls followed a handover to the partner just before that partner's own verdict. A node therefore waits for a heartbeat of its successor that answers its verdict.
+While it drops entries, the shards that it follows have three current copies. They commit as before, because a frame that a commit waits for is never dropped.
+
+## Limits
+
+- A quota that the relieved node does not reach is invisible. The node then takes its roles back after 20 s, and hands over again, with twice the wait each time up to 320 s.
+- A processor that is slow but always available, or a guest kernel that counts steal time as CPU time, looks like load. Only late heartbeats find that node, and only without a long queue.
+- Before cluster version 6, heartbeats carry no load, and only late heartbeats count.
