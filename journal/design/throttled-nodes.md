@@ -52,6 +52,7 @@ Two of three primary nodes at 30%, with 50,000 writes/s for 8 or 12 s. The chang
 
 The long stalls followed a handover to the partner just before that partner's own verdict. A node therefore waits for a heartbeat of its successor that answers its verdict.
 While it drops entries, the shards that it follows have three current copies. They commit as before, because a frame that a commit waits for is never dropped.
+It does so only in sync and without a recent failure. Otherwise each of the two can need the other for a majority, and neither would resume its catch-up.
 
 ## Limits
 

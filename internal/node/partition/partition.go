@@ -134,7 +134,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.keyExpiry.RunTick()
 	p.jobs.RunTick(p.now, jobNetwork{p})
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
-	p.updateSlowBacklog()
+	p.updateSlowBacklog(isFailingOver)
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.traffic.RunTick(p.now)
 }

@@ -54,9 +54,11 @@ type slowBacklogState struct {
 	// hasSlowBacklog is set for timing.FailoverInterval after slowBacklog, the latest tick with such a backlog.
 	hasSlowBacklog bool
 	slowBacklog    liveness.Contact
+	// postponesFollowing makes the node drop the entries that no client waits for, and pause its catch-up.
+	postponesFollowing bool
 }
 
-func (p *Partition) updateSlowBacklog() {
+func (p *Partition) updateSlowBacklog(isFailingOver bool) {
 	if p.isSlow && p.leaderCount > 0 && p.load.HasBacklog() {
 		p.slowBacklog.RecordMessage(p.now)
 	}
@@ -64,4 +66,6 @@ func (p *Partition) updateSlowBacklog() {
 		p.hasSlowBacklog = hasSlowBacklog
 		p.invalidatePlans()
 	}
+	// Otherwise a majority can need this node. Two slow partners would then wait for each other's catch-up.
+	p.postponesFollowing = p.hasSlowBacklog && p.isInSync() && !isFailingOver
 }

@@ -113,6 +113,25 @@ func TestThrottledSiteDoesNotHandOverInCircles(t *testing.T) {
 	})
 }
 
+// throttlePartners throttles the primary voters of shard 0, one after the other.
+func (c *unevenCluster) throttlePartners(t *testing.T) (first, second *sim.Process) {
+	first, second = c.GetLayout(0)[topology.SlotLeader], c.GetLayout(0)[topology.SlotPrimaryVoter]
+	for _, p := range []*sim.Process{first, second} {
+		c.throttlingPeriods[p] = 100 * time.Millisecond
+		c.RunFor(3 * timing.LongThrottlingWindow)
+		require.Equal(t, 1, c.countVerdicts(p), "node=%s", p)
+	}
+	require.Same(t, second, c.FindLeader(0))
+	return first, second
+}
+
+// startBacklog gives leader more writes at once than it has completed in any second.
+func (c *unevenCluster) startBacklog(leader *sim.Process, shard base.ShardID) {
+	for range 600 {
+		c.StartAttempt(leader, c.NewPut(shard, 0), c.CompleteOperation)
+	}
+}
+
 // requireLaggingFollower checks that p does not take an entry that commits without it.
 func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
 	shard := base.ShardID(0)
@@ -128,17 +147,9 @@ func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
 // The first node leaves the shards of both to the second. Once that has a backlog, each leads its own, and it follows no other.
 func TestThrottledPartnersShareTheirLeaderships(t *testing.T) {
 	runUnevenCluster(t, func(c *unevenCluster) {
-		first, second := c.GetLayout(0)[topology.SlotLeader], c.GetLayout(0)[topology.SlotPrimaryVoter]
-		for _, p := range []*sim.Process{first, second} {
-			c.throttlingPeriods[p] = 100 * time.Millisecond
-			c.RunFor(3 * timing.LongThrottlingWindow)
-			require.Equal(t, 1, c.countVerdicts(p), "node=%s", p)
-		}
-		require.Same(t, second, c.FindLeader(0))
+		first, second := c.throttlePartners(t)
 		second.DiskLatency = 200 * time.Millisecond
-		for range 600 {
-			c.StartAttempt(second, c.NewPut(0, 0), c.CompleteOperation)
-		}
+		c.startBacklog(second, 0)
 		c.PollUntil("the leaderships to return", 3*time.Second, func() bool { return c.countLeaderships(second, first) == 0 })
 		c.requireLaggingFollower(t, second)
 		second.DiskLatency = 0
