@@ -11,3 +11,4 @@ a loss of 5% of the packets gives only about five such episodes in 5 s: an episo
 consecutive. A constant delay is therefore found as early as before.
 
 **Test.** `TestScatteredEpisodesAreNoFault`, and the unchanged test above.
+That test then passed 200 of 200 seeds. `TestSlowNodeLosesItsRoles` passed 40 of 40; it had failed in 3 of them, for a starved CPU, which the [tick delay](../design/throttled-nodes.md) now finds.

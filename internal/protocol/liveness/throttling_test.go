@@ -107,10 +107,11 @@ func TestRelievedNodeStaysSlowWhileItsTicksAreLate(t *testing.T) {
 // A quota throttles a node only while it has its roles.
 func TestRelapseDoublesThrottlingHold(t *testing.T) {
 	f := newThrottlingFixture(healthyLoad)
-	for _, factor := range []time.Duration{1, 2, 4, 8, 16, 16} {
+	for _, factor := range []int{1, 2, 4, 8, 16, 16} {
 		f.runTicks(time.Second, makeSaturatedLoad(50*time.Millisecond), 0.3)
 		require.True(t, f.declaresSlowness())
-		require.InDelta(t, factor*timing.MinBacklogThrottlingHold, f.runTicks(time.Hour, Load{}, 0.1), float64(timing.LongThrottlingWindow))
+		hold := f.runTicks(time.Hour, Load{}, 0.1)
+		require.InDelta(t, time.Duration(factor)*timing.MinBacklogThrottlingHold, hold, float64(timing.LongThrottlingWindow))
 	}
 }
 
