@@ -86,6 +86,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Splitting the partition from the node](design/node-partition.md)
 - [Encrypted backups in object storage](design/offsite-backups.md)
 - [Ordered scans without a tag](design/ordered-scans.md)
+- [Scans beside transactions](design/scans-beside-transactions.md)
 - [Work that grows with overload](design/overload-feedback.md)
 - [Overload](design/overload.md)
 - [Several threads in a node](design/parallel-steps.md)
