@@ -49,6 +49,9 @@ Every returned key was checked for order, and against the imported keys. Other w
 
 At a load average of 70, beside 2,000 transfers/s, one Go scan read 659,000 keys at 71,000 keys/s. Its pages inside the tag had 106,000 to 121,000 keys/s, and those of spread keys 77,000 to 88,000. The client received 1.05 items for each key.
 
+With 20,000 shards on 60 nodes, on the same 12 cores beside 1,000 transfers/s, one run gave 11,400 keys/s, 10,700 with pauses and 26,900 in an outage. The median write took 186 ms.
+An earlier attempt with 5,000 transfers/s ended when its first scan, of one key, timed out. I did not find out why; the processors were oversubscribed several times.
+
 With 12 leaders behind a filter that drops their responses beyond 1 MB/s, dc4230ee timed out without a key, both with values of 1 KB and of 1 MB. This change returned 7,934 of 14,000 and 21 of 24 keys in the 60 s that it was given.
 
 ## What stands in the way
