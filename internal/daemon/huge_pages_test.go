@@ -22,7 +22,10 @@ func TestCollapseKeepsContentsAndSkipsSparseRanges(t *testing.T) {
 	denseStart, sparseStart := uintptr(unsafe.Pointer(&dense[0])), uintptr(unsafe.Pointer(&sparse[0]))
 	require.Subset(t, listAnonymousRanges(), []uintptr{denseStart, sparseStart})
 
-	collapseResidentRanges(t.Context())
+	collapser := heapCollapser{isInSync: func() bool { return true }, collapsed: map[uintptr]bool{sparseStart: true}}
+	collapser.collapseResidentRanges(t.Context())
+	require.Contains(t, collapser.collapsed, denseStart)
+	require.NotContains(t, collapser.collapsed, sparseStart, "a range that has lost its pages needs another collapse")
 	require.True(t, slices.Equal(expected, dense))
 	require.True(t, isMostlyResident(denseStart))
 	require.False(t, isMostlyResident(sparseStart))

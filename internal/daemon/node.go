@@ -36,7 +36,6 @@ const (
 func RunNode(ctx context.Context, process *Process) error {
 	startCollectorTuning(process.Self.CacheSize)
 	raiseProcessorCount()
-	go runHeapCollapses(ctx)
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.makeNodeServer(process.serveNode))
 }
 
@@ -106,6 +105,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	p.Credentials.DelayClients(machine.IsServing, revocationUpdateTimeout)
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()
+	go runHeapCollapses(backendContext, machine.IsInSync)
 	nodeBackend := p.newBackend(backendContext, machineLoop, machine)
 	listeners, err := p.startServer(nodeBackend)
 	if err != nil {

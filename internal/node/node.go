@@ -93,6 +93,7 @@ type Node struct {
 		settings  atomic.Pointer[topology.Settings]
 		isServing atomic.Bool
 		isRemoved atomic.Bool
+		isInSync  atomic.Bool
 	}
 }
 
@@ -197,6 +198,7 @@ func (n *Node) runTick() {
 	delay := n.now.Sub(n.lastTick) - timing.TickInterval
 	n.lastTick = n.now
 	n.updateServing()
+	n.published.isInSync.Store(n.identity.StateID.GetMode() == base.ModeSync)
 	n.detectFailures(delay)
 	if n.isServing {
 		n.advanceVerification()
@@ -257,6 +259,9 @@ func (n *Node) GetSettings() topology.Settings { return *n.published.settings.Lo
 
 // IsServing reports whether the node is admitted and not fenced. It is safe on any goroutine.
 func (n *Node) IsServing() bool { return n.published.isServing.Load() }
+
+// IsInSync reports whether the node was in sync mode at its last tick. It is safe on any goroutine.
+func (n *Node) IsInSync() bool { return n.published.isInSync.Load() }
 
 // IsRemoved reports whether the node has learned of its removal, or of its store's retirement. It is safe on any goroutine.
 func (n *Node) IsRemoved() bool { return n.published.isRemoved.Load() }
