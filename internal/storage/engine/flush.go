@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/base"
 )
@@ -53,13 +54,27 @@ func (d *database) runFlushUntil(isDone func() bool) (err error) {
 
 func (d *database) isFlushRequested() bool { return d.requestedID.Load() > d.flushedID.Load() }
 
-// getFlushDebt makes a flush run at full speed once the next segment is half full, long before a commit has to wait.
+// flushProgress counts the changes and the listed bodies of the running flush. Both numbers are zero between flushes.
+type flushProgress struct{ writtenCount, totalCount atomic.Int64 }
+
+func (p *flushProgress) getFraction() float64 {
+	return min(float64(p.writtenCount.Load())/float64(max(p.totalCount.Load(), 1)), 1)
+}
+
+func (p *flushProgress) resetCounts(totalCount int) {
+	p.writtenCount.Store(0)
+	p.totalCount.Store(int64(totalCount))
+}
+
+// getFlushDebt is the lead of the next segment over the flush, which therefore has an even pace. It runs at full speed if
+// it has not advanced when that segment is half full, and in any case when that is full.
 func (d *database) getFlushDebt() Debt {
+	debt := Debt(2*d.buffer.getFillRatio() - d.flushProgress.getFraction())
 	switch {
 	case d.isFlushRequested():
-		return max(requestedFlushDebt, Debt(2*d.buffer.getFillRatio()))
+		return max(requestedFlushDebt, debt)
 	case d.IsBufferFull() || d.workers[WorkFlush].isRunning.Load() || d.log.hasReleases.Load():
-		return max(minDebt, Debt(2*d.buffer.getFillRatio()))
+		return max(minDebt, debt)
 	default:
 		return 0
 	}
@@ -109,6 +124,8 @@ func (f *flush) writeSegment() (err error) {
 	if f.logExtents, err = d.log.startGeneration(&d.files); err != nil {
 		return err
 	}
+	d.flushProgress.resetCounts(len(f.sealed.changes) + f.sealed.lists.countBodies())
+	defer d.flushProgress.resetCounts(0)
 	runs := make([]*run, len(current.trees))
 	if d.wasFlushBehind && d.options.RunParallel != nil {
 		err = f.writeRunsInParallel(current, runs)
@@ -185,6 +202,7 @@ func (f *flush) writeRun(current *version, kindIndex int) (*run, error) {
 		if err := f.writeChanges(writer, group); err != nil {
 			return nil, err
 		}
+		f.database.flushProgress.writtenCount.Add(int64(len(group)))
 	}
 	written, err := writer.finishTable(RangeSet{}.AddRanges(deleted...))
 	if err != nil || written.recordCount == 0 && len(written.deletions) == 0 {

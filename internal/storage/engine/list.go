@@ -103,6 +103,13 @@ func (l bufferedLists) addList(id listID, bodies []ListedBody) bufferedLists {
 	return l
 }
 
+func (l bufferedLists) countBodies() (count int) {
+	for _, bodies := range l {
+		count += len(bodies)
+	}
+	return count
+}
+
 // findBufferedList requires that one of the layers has the record with id.
 func (s *state) findBufferedList(id listID) []ListedBody {
 	s.database.buffer.mutex.RLock()
@@ -139,6 +146,7 @@ func (f *flush) separateList(kind *Kind, key []byte, buffered Record) (_ Record,
 			return nil, err
 		}
 	}
+	f.database.flushProgress.writtenCount.Add(int64(len(bodies)))
 	return f.record, nil
 }
 

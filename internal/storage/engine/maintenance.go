@@ -108,6 +108,8 @@ type maintenanceState struct {
 	// flushScratches, which is parallel to Options.Kinds, and wasFlushBehind belong to WorkFlush.
 	flushScratches [kindSlotCount]flushScratch
 	wasFlushBehind bool
+	flushProgress  flushProgress
+	mergeRamps     [WorkCount]mergeRamp
 	// scrubbedAt is the timestamp of the end of the last scrub, or of the first SetConditions.
 	scrubbedAt atomic.Int64
 	// lastViewSequence is that of the newest shardView.
@@ -135,6 +137,8 @@ type planSummary struct {
 	// isPaused stops even a job that is running.
 	isPaused [WorkCount]bool
 	usage    Usage
+	// isSpaceLow is that of Conditions.
+	isSpaceLow bool
 }
 
 func (s *planSummary) pauseDeferrableWork() {
@@ -179,7 +183,7 @@ func (d *database) updatePlans() {
 	defer d.planMutex.Unlock()
 	current := d.buffer.acquireVersion()
 	defer current.releaseReader()
-	p, summary := d.makePlanner(current), &planSummary{}
+	p, summary := d.makePlanner(current), &planSummary{isSpaceLow: d.conditions.IsSpaceLow}
 	now, cleaning := d.conditions.getTimestamp(), p.planCleaning()
 	summary.debts[WorkClean], summary.usage.CompactionDebt = cleaning.debt, cleaning.dueSize
 	for _, work := range [...]Work{WorkMerge, WorkLongMerge} {
@@ -193,6 +197,9 @@ func (d *database) updatePlans() {
 		if running := d.merges[work]; running != nil {
 			summary.debts[work] = max(summary.debts[work], p.computeRunningDebt(running))
 			summary.usage.CompactionDebt += running.totals.size
+		}
+		if previous := d.plans.Load(); previous == nil || previous.debts[work] == 0 {
+			d.mergeRamps[work].startSize.Store(d.buffer.getTotalSize())
 		}
 	}
 	if at := timestamp(d.scrubbedAt.Load()); at != 0 && at.getAge(now) >= d.options.CleanupDelay/2 {
@@ -222,6 +229,14 @@ func (d *database) updatePlans() {
 func (d *database) GetUsage() Usage { return d.plans.Load().usage }
 
 func (d *database) GetDebt(work Work) Debt {
+	debt := d.getPlannedDebt(work)
+	if (work == WorkMerge || work == WorkLongMerge) && !d.plans.Load().isSpaceLow {
+		return d.mergeRamps[work].limitDebt(debt, d.buffer.getTotalSize(), d.buffer.flushSize)
+	}
+	return debt
+}
+
+func (d *database) getPlannedDebt(work Work) Debt {
 	switch {
 	case d.options.ReadOnly || d.plans.Load().isPaused[work]:
 		return 0

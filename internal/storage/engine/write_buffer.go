@@ -38,6 +38,8 @@ type writeBuffer struct {
 	flushSize, stallSize int
 	// activeSize is positive while active or deferredRecords have a change. It is for readers without the mutex.
 	activeSize atomic.Int64
+	// sealedSize is the sum of activeSize over all calls of sealSegment.
+	sealedSize atomic.Int64
 
 	mutex sync.RWMutex // Guards the fields below.
 	// active receives the changes. sealed precedes it, and is empty unless a flush is running.
@@ -65,6 +67,10 @@ func newWriteBuffer(flushSize int) *writeBuffer {
 func (b *writeBuffer) getFillRatio() float64 {
 	return float64(b.activeSize.Load()) / float64(b.flushSize)
 }
+
+// getTotalSize returns about the size of all segments so far.
+func (b *writeBuffer) getTotalSize() int64 { return b.sealedSize.Load() + b.activeSize.Load() }
+
 func (b *writeBuffer) isOverflowing() bool { return b.activeSize.Load() >= int64(b.stallSize) }
 
 // commitBatch makes the changes of committed visible.
@@ -131,7 +137,7 @@ func (b *writeBuffer) sealSegment() *segment {
 	defer b.mutex.Unlock()
 	next.id = b.active.id + 1
 	b.active, b.sealed = next, b.active
-	b.activeSize.Store(0)
+	b.sealedSize.Add(b.activeSize.Swap(0))
 	return b.sealed
 }
 
