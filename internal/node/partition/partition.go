@@ -59,6 +59,8 @@ type Partition struct {
 	hedges        hedgeQueue
 	// contendedRoundInterval is the result of measureContention.
 	contendedRoundInterval time.Duration
+	// outageRoundInterval is the result of computeOutageRoundInterval at the last tick.
+	outageRoundInterval time.Duration
 
 	replicaTable
 	stripeTable
@@ -118,6 +120,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.applyQueues.observeProgress(p.now)
 	p.measureContention()
+	p.outageRoundInterval = computeOutageRoundInterval(p.identity.StateID.GetMode(), p.traffic.GetRecentWriteRate(), p.scheduler.GetUsualLatency())
 	p.repair.AdvanceRepairs()
 	p.saveDamagedReplicas()
 	p.advanceCopies()
