@@ -68,6 +68,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Extending the independent check](design/independent-check-coverage.md)
 - [The cost of each interface](design/interfaces.md)
 - [Keeping the foreground apart from the rest](design/isolation.md)
+- [The cost of async on a busy node](design/async-cost.md)
 - [Jobs: changes that span several entries](design/jobs.md)
 - [The disk space of jobs](design/job-space.md)
 - [Key expiry](design/key-expiry.md)

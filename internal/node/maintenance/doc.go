@@ -34,12 +34,12 @@
 //
 // # Debt
 //
-// The engine reports how far each kind of work is behind, from 0 to 1. That of a flush is twice the fill of the write buffer's
-// next segment, less its own progress. That of a merge rises to 1 over at least 24 segments, unless disk space is low.
-// The required rate rises exponentially with the debt, from half the base rate to 32 times that.
-// At 1 the steps run without pauses. Below 0.25, the growth of the log counts only in proportion to the debt. A
-// checkpoint's flush has a debt of at least 0.2. A flush that a new replica or an operator's command waits for has a debt
-// of at least 0.8 and a required rate of at least 192 MiB/s. On an idle node its debt is 1.
+// The engine reports how far each kind of work is behind, from 0 to 1. That of a flush is twice the fill of the write
+// buffer's next segment, less its own progress. That of a merge rises to 1 over at least 24 segments, unless disk space is
+// low. The required rate rises exponentially with the debt, from half the base rate to 32 times that. At 1 the steps run
+// without pauses. Below 0.25, the growth of the log counts only in proportion to the debt. A checkpoint's flush has a debt
+// of at least 0.2. A flush that a new replica or an operator's command waits for has a debt of at least 0.8 and a required
+// rate of at least 192 MiB/s. On an idle node its debt is 1.
 //
 // At its required rate, a checkpoint has visited all replicas when half of its interval has passed. From then on it
 // archives at least five bytes for each that the node logs.
