@@ -76,8 +76,14 @@ func (c *Command) ListUnwrittenConditions() (conditions []Condition) {
 	if len(c.Conditions) == 0 {
 		return nil
 	}
-	if len(c.Conditions) == 1 && len(c.Writes) > 0 && bytes.Equal(c.Conditions[0].Key, c.Writes[0].Key) {
-		return nil // Most conditional writes end here, without an allocation on any replica.
+	const maxComparisonCount = 256
+	if len(c.Conditions)*len(c.Writes) <= maxComparisonCount { // Most commands end here, without an allocation on any replica.
+		for _, condition := range c.Conditions {
+			if !slices.ContainsFunc(c.Writes, func(write Write) bool { return bytes.Equal(write.Key, condition.Key) }) {
+				conditions = append(conditions, condition)
+			}
+		}
+		return conditions
 	}
 	isWritten := make(map[string]bool, len(c.Writes))
 	for index := range c.Writes {

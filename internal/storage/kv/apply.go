@@ -225,11 +225,8 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 			return command.Result{Status: command.StatusConditionFailed, FailedCondition: index, Version: current}, nil
 		}
 	}
-	var transaction *command.Reapplication
-	singleWrite := b.classifySingleWrite()
-	if singleWrite == 0 {
-		transaction = b.describeCommand(handle, version)
-	}
+	singleWrite, transaction := b.classifySingleWrite(), b.describeCommand(handle, version)
+	isPlain := singleWrite == 0 && b.isPlainCommand(handle)
 	result, err := b.evaluateAdditions(handle, version)
 	if err != nil || result.Status != command.StatusApplied {
 		return result, err
@@ -244,7 +241,12 @@ func (b *Batch) executeCommand(handle *shardHandle, version base.Version) (comma
 	result.Version = version
 	b.completeCommand(handle, transaction, result)
 	b.singleWrite = singleWrite
-	err = b.recordTransaction(handle, transaction, func() error { return b.performWrites(handle, version, conditions) })
+	performWrites := func() error { return b.performWrites(handle, version, conditions) }
+	if isPlain {
+		err = b.recordPlainCommand(handle, result, performWrites)
+	} else {
+		err = b.recordTransaction(handle, transaction, performWrites)
+	}
 	if b.singleWrite = 0; err != nil {
 		return command.Result{}, err
 	}

@@ -33,6 +33,8 @@ type Batch struct {
 	writtenIntent *transaction.Intent
 	// singleWrite describes the command of a client while its write is performed.
 	singleWrite singleWriteKind
+	// hasReplacedOwnPut is set by a write that replaces a value with its own version.
+	hasReplacedOwnPut bool
 	// defersFilterExtension is set while a failed read would leave entry partly applied.
 	defersFilterExtension bool
 	// needsResults is set if the caller of Apply receives the result of entry.

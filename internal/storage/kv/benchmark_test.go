@@ -33,7 +33,7 @@ func getProcessUsage(b *testing.B) (cpuTime time.Duration, writtenSize int64) {
 
 // BenchmarkApply includes flushes and compactions in its CPU time. Run it with -benchtime=1500000x.
 func BenchmarkApply(b *testing.B) {
-	for _, workload := range []string{"insert", "insert-random", "reference", "overwrite", "overwrite-uniform", "insert-if-absent", "insert-pair"} {
+	for _, workload := range []string{"insert", "insert-random", "reference", "overwrite", "overwrite-uniform", "insert-if-absent", "insert-pair", "transaction"} {
 		b.Run(workload, func(b *testing.B) { runApplyBenchmark(b, workload) })
 	}
 }
@@ -78,6 +78,14 @@ func runApplyBenchmark(b *testing.B, workload string) {
 		}
 		if workload == "insert-pair" {
 			put.Writes = append(put.Writes[:1], command.Write{Key: fmt.Appendf(nil, "outbox/%012d", keyNumber), Value: write.Value[:100]})
+		}
+		if workload == "transaction" { // Two of 100 accounts of the shard, and a record that must be absent.
+			put.Writes = put.Writes[:1]
+			for side := range uint64(2) {
+				key := fmt.Appendf(nil, "account/%012d", 2*random.Uint64N(50)+side)
+				put.Writes = append(put.Writes, command.Write{Key: key, Value: write.Value[:256]})
+			}
+			put.Conditions = append(put.Conditions[:0], command.Condition{Key: write.Key})
 		}
 		binary.LittleEndian.PutUint64(put.RequestID, random.Uint64())
 		shard := base.ShardID(keyNumber * 0x9e3779b97f4a7c15 >> 32 % benchmarkShardCount)

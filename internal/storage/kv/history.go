@@ -111,6 +111,8 @@ const (
 	changeTransaction
 	// changeParts is a changeTransaction whose key is the index of an entry with commit records.
 	changeParts
+	// changePlainCommand is a changeTransaction whose key is that of recordPlainCommand. It exists from version.V6 on.
+	changePlainCommand
 )
 
 // These bits of the byte with a changeKind exist from version.V5 on.
@@ -169,7 +171,7 @@ func appendChange(buffer []byte, c change) []byte {
 func readChange(reader *codec.Reader) change {
 	epoch, flaggedKind, key := base.ReadEpoch(reader), reader.ReadUint8(), reader.ReadBytes()
 	flag, kind, isRecorded := flaggedKind&1 != 0, changeKind(flaggedKind%(1<<singleWriteShift)>>1), flaggedKind&recordedBit != 0
-	if kind > changeParts {
+	if kind > changePlainCommand {
 		reader.Fail()
 	}
 	if len(key) == 0 {
@@ -317,6 +319,7 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind, singleWrite: b.singleWrite})
 	if !hasUndo && stored.Exists() {
 		b.keepIntermediateValue(handle, write.Key, replaced.Version, stored)
+		b.hasReplacedOwnPut = b.hasReplacedOwnPut || replaced.Version == version
 	}
 	if !handle.isRecordingTransaction {
 		handle.summary.lastUnrecordedVersion = max(handle.summary.lastUnrecordedVersion, version)

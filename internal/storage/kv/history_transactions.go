@@ -12,9 +12,9 @@ import (
 )
 
 // The changed keys do not tell which writes were additions, nor what a command wrote first to a key that it wrote twice. So the
-// history records a transaction in its exported form, unless it has a singleWriteKind. Under version.V5 it records only those with
-// an addition. An export also needs the values that were replaced within the epoch, so an epoch keeps those from its first
-// recorded transaction on.
+// history records a transaction, unless it has a singleWriteKind: in its exported form, or as a plain command. Under version.V5 it
+// records only those with an addition. An export also needs the values that were replaced within the epoch, so an epoch keeps
+// those from its first recorded transaction on.
 
 // maxRecordedValueSize covers every counter. A record omits a longer value, and an export finds it by its key and version.
 const maxRecordedValueSize = 20
@@ -73,10 +73,14 @@ func (b *Batch) recordTransaction(handle *shardHandle, transaction *command.Reap
 	if err := handle.performRecordedWrites(performWrites); err != nil {
 		return err
 	}
+	b.addTransactionChange(handle, transaction)
+	return nil
+}
+
+func (b *Batch) addTransactionChange(handle *shardHandle, transaction *command.Reapplication) {
 	omitStoredValues(transaction.Writes, b.store.hasVersion6.Load())
 	b.value = command.AppendStoredReapplication(b.value[:0], transaction)
 	handle.recordChange(change{epoch: b.epoch, key: b.value, kind: changeTransaction})
-	return nil
 }
 
 // omitStoredValues gives writes the form of a record. A key and a version identify only the last write of a transaction to that key, so
@@ -115,15 +119,19 @@ func (r *shardRecord) performRecordedWrites(performWrites func() error) error {
 	return err
 }
 
-// describeCommand returns the argument of recordTransaction for b.command, which has no singleWriteKind. It must precede
+// describeCommand returns the argument of recordTransaction for b.command, which is nil without an addition. It must precede
 // evaluateAdditions, and completeCommand must follow that.
 func (b *Batch) describeCommand(handle *shardHandle, version base.Version) *command.Reapplication {
-	hasAddition := b.command.CountAdditions() > 0
-	if !b.recordsTransactions(handle) || !hasAddition && (!b.store.hasVersion6.Load() || command.IsRewindRequestID(b.command.RequestID)) {
+	if !b.recordsTransactions(handle) || b.command.CountAdditions() == 0 {
 		return nil
 	}
-	transaction := &command.Reapplication{Version: version, Writes: b.command.ListExportedWrites(version)}
-	transaction.IsCommand, transaction.IsUnconditional = true, len(b.command.Conditions) == 0 && !hasAddition
+	return exportCommand(&b.command, version)
+}
+
+// exportCommand omits the outcome of c, and its request ID.
+func exportCommand(c *command.Command, version base.Version) *command.Reapplication {
+	transaction := &command.Reapplication{Version: version, Writes: c.ListExportedWrites(version)}
+	transaction.IsCommand, transaction.IsUnconditional = true, len(c.Conditions) == 0 && c.CountAdditions() == 0
 	return transaction
 }
 

@@ -97,21 +97,26 @@ func (r *unitReader) readEpoch() (items []removalItem, _ error) {
 // readSegments reads the changes of the next epoch. The first segment is a run.
 func (r *unitReader) readSegments() (segments []segment, rewindRequests []command.RequestRecord, err error) {
 	first := r.next
+	var recordedKeys [][]byte
 	for r.next.epoch == first.epoch {
 		r.listsRewinds = r.listsRewinds || r.next.provesListedRewinds()
 		switch last := len(segments) - 1; {
 		case r.next.isRecorded:
+			if r.next.kind == changeWrite && len(r.next.key) > 0 {
+				recordedKeys = append(recordedKeys, r.next.key)
+			}
 		case r.next.kind == changeRewind:
 			request, err := decodeRewindRequest(r.next.key)
 			if err != nil {
 				return nil, nil, err
 			}
 			rewindRequests = append(rewindRequests, request)
-		case r.next.kind == changeTransaction || r.next.kind == changeParts:
-			transactions, err := r.decodeTransactions(r.next)
+		case r.next.kind >= changeTransaction:
+			transactions, err := r.decodeTransactions(r.next, recordedKeys)
 			if err != nil {
 				return nil, nil, err
 			}
+			recordedKeys = recordedKeys[:0]
 			for _, transaction := range transactions {
 				segments[last].lastVersion = transaction.Version - 1
 				segments = append(segments, segment{transaction: transaction})
@@ -130,8 +135,12 @@ func (r *unitReader) readSegments() (segments []segment, rewindRequests []comman
 	return segments, rewindRequests, nil
 }
 
-// decodeTransactions takes a changeTransaction or a changeParts.
-func (r *unitReader) decodeTransactions(c change) (transactions []*command.Reapplication, _ error) {
+// decodeTransactions takes a changeTransaction, a changeParts or a changePlainCommand. The last needs the keys that it has written.
+func (r *unitReader) decodeTransactions(c change, keys [][]byte) (transactions []*command.Reapplication, _ error) {
+	if c.kind == changePlainCommand {
+		transaction, err := decodePlainCommand(c.key, keys)
+		return append(transactions, transaction), err
+	}
 	if c.kind == changeTransaction {
 		if transaction, err := command.DecodeReapplication(c.key); err == nil {
 			return append(transactions, transaction), nil
@@ -194,8 +203,11 @@ func (r *unitReader) findMergedVersion(segments []segment) (base.Version, error)
 		if next.epoch != previous && (isProven || next.listsRewinds) {
 			return r.computeVersionBefore(next), nil
 		}
+		if next.kind == changePlainCommand {
+			return readPlainCommandVersion(next.key) - 1, nil
+		}
 		if next.kind == changeTransaction || next.kind == changeParts {
-			transactions, err := r.decodeTransactions(next)
+			transactions, err := r.decodeTransactions(next, nil)
 			if len(transactions) == 0 {
 				return r.lastVersion, err
 			}
