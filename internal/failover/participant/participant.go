@@ -185,7 +185,7 @@ func (p *Participant) executeNext() {
 				response.State.Epoch = uint64(p.host.FindHighestEpoch())
 			}
 			// The record has the log of every imported shard, and the versions of every affected one.
-			if next.request.GetImport() != nil || next.request.IsRemovedPartRead() {
+			if next.request.GetImport() != nil || next.request.GetReadRemovedWrites() != nil {
 				response.State.Promotion = nil
 			}
 		}
