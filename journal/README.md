@@ -51,6 +51,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Empty directories, foreign volumes and duplicate processes](design/empty-directories.md)
 - [One event loop for all sockets](design/event-loop.md)
 - [Exports keep the command and its outcome apart](design/exported-commands.md)
+- [A compact record for commands without additions](design/plain-command-records.md)
 - [The stall of a failover](design/failover.md)
 - [One set of fault primitives](design/fault-injection.md)
 - [Pairs of faults](design/fault-pairs.md)

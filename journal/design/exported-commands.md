@@ -50,7 +50,7 @@ An export that version 5 has written from a history has only the revived put. To
 | `insert-if-absent` | 5.5, 5.5, 5.4 | 5.3, 5.5, 5.7 |
 | `insert-pair`, two puts | 8.3, 8.1, 8.7 | 10.3, 10.3, 10.9 |
 
-The record of two puts also takes 117 bytes on disk while the history lasts. A transaction with an addition already paid both.
+The record of two puts also takes 117 bytes on disk while the history lasts. A transaction with an addition already paid both. The others have since got a [compact record](plain-command-records.md).
 
 ## Tests
 

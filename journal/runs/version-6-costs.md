@@ -14,4 +14,4 @@ dc4230ee and 5e589525 ran alternately, three times each, on an idle machine with
 | | Server CPU, µs | 95, 89, 85 | 116, 111, 115 |
 
 Single writes and transfers are unchanged. A transaction of several puts on one tag takes 28% more CPU time, and its median peak is 9% lower.
-The likely cause is its new [record in the history](../design/exported-commands.md), without which an export cannot tell a put from a put and a delete. That was not profiled.
+The likely cause is its new [record in the history](../design/exported-commands.md), without which an export cannot tell a put from a put and a delete. A later profile confirmed that, and the record [became compact](../design/plain-command-records.md).
