@@ -13,6 +13,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Assumptions about Pebble, gRPC and Linux](design/assumptions.md)
 - [Atomic restores and reverts](design/atomic-rewinds.md)
 - [Putting a dropped restore or revert back](design/dropped-rewinds.md)
+- [Retries after a dropped revert has returned](design/past-epochs.md)
 - [The order of transactions beside a dropped revert](design/rewind-boundaries.md)
 - [Retries of multi-tag transactions after a restore or a revert](design/retries-after-rewinds.md)
 - [One scheduler for background work](design/background-scheduler.md)

@@ -25,21 +25,14 @@ A model-run independent test found both. `TestRandomRetriesAfterPartialReverts` 
 
 ## After a reapplied or resolved revert
 
-A model-run independent test found both cases.
+Model-run independent tests found these. All had one cause: a request that returns got a new epoch, and the rewind guessed the old one from versions. Requests now keep their [past epochs](../design/past-epochs.md).
 
-**Reapplied, fixed.** `apply` put back transfers and a revert that had split them, and 93 of 100 retries were replayed as successes. The receipt of a reapplied part has a version of the new site, which the old site's `EndVersion` exempted from the revert.
-From version 6 on, the inexact rewind of a reapplied revert exempts only the old site's later versions, and its epochs bound the new ones. `TestRetryOfTransferSplitByReappliedRevertFails` checks that.
-The cost is a needless `partly_reverted` for the retry of a later write with a new version, within the prefix. Rewinds that entries of version 5 store are unchanged.
-That cost is an open regression. In a shard where the revert changed no key, it covers every write from the promotion until `apply`: 80 of 80 such retries failed in a further independent test, and none on dc4230ee.
-`listRevertRewinds` starts the rewind at the generation's first version. Starting at the shard's first reapplied version would exclude the writes before `apply`, but not those beside it. The README's test covers only an earlier write.
+| How it showed | The wrong guess | Test |
+|---|---|---|
+| `apply` put back transfers and a revert that had split them, and 93 of 100 retries were replayed as successes | The receipt of a reapplied part has a version of the new site, which the old site's `EndVersion` exempted | `TestRetryOfTransferSplitByReappliedRevertFails` |
+| After the first fix, 80 of 80 retries of writes between the promotion and `apply` failed with `partly_reverted`, and none on dc4230ee | The rewind covered all versions of the new site | `TestReappliedRevertsKeepWriteOfPromotedSite` |
+| After a second promotion had dropped the whole `apply`, retries succeeded without their credit: 200 of 200 in one run, and 14 of 200 in another | The rewind exempted all versions of the second generation | `TestRetryOfTransferSplitByTwiceDroppedRevertFails`, and `TestRetryOfTransferSplitByRevertWithoutPastEpochsFails` for the data of version 5 |
+| The retry of a write that a second revert had removed failed with `partly_reverted` | Versions cannot tell whether one revert has undone another | `TestRetryExecutesAfterSecondReappliedRevert` |
+| After `resolve --apply` of a revert or a restore, the retry of a removed write was replayed as a success | A resolution stored no rewind | `TestRetryAfterResolvedRevertExecutesRemovedWrite`, `TestRetryAfterResolvedRestoreFailsOnlyForItsKeys` |
 
-**Resolved, open.** `resolve --apply` of a dropped revert stores no rewind, so the retry of a write that it has removed is replayed as a success (`TestKnownIssueRetryAfterResolvedRevertReplaysRemovedWrite`).
-An inexact rewind would refuse that retry. But the export of a later removal would list it as the end of a revert, and it would make the presence of later conflicts unknown. Both need a design.
-
-## After a second promotion
-
-A model-run independent test found both cases on real processes. Both are open and have no test. Each needs transfers and a revert of their credits in async, a site loss, `apply` outside sync, and the loss of the other site.
-
-**The revert is split, a regression.** With only some of 16 shards replicating during `apply`, the revert returned in 10, and 78 of 200 credits stayed. Its writes are renumbered, but its end and write marker keep the old version, so `unitBuilder.listItems` puts them in different units. The proposed fix gives both the unit of the reapplied `Rewind` record.
-
-**Retries succeed falsely, also on dc4230ee.** With the whole `apply` dropped, 200 of 200 retries succeeded without their credit. By reading, the inexact rewind exempts all versions of the second generation. The proposed fix sets `FirstVersion` to the first version of the generation after the one that issued the end.
+The same tests found that a [second promotion split a reapplied revert](second-promotion-splits-reapplied-revert.md).

@@ -31,8 +31,6 @@ All shards of the command refuse requests from their prepare until their install
 
 ## Left
 
-- A merged transaction with two commands returns with the first. If other shards have separate transactions, reads see the second in part until it returns too. Backups refuse those snapshots. A dry run lists the second as a conflict.
-- A shard has one prepared job, so closing that gap means merging the other shards' transactions between the two commands, including parts of multi-tag transactions. That was not built.
+- If a merged transaction has two commands, the other shards [merge theirs too](../bugs/apply-shows-part-of-merged-reverts.md). Where a multi-tag transaction prevents that, reads see the second in part until it returns. Backups refuse those snapshots.
 - A restore still returns only by a resolution, without the request IDs of its backup. The export would need their scopes and origins, and the key lists of the restore.
-- A reapplied revert can still refuse an earlier retry, because reapplied request IDs get new epochs. An exact answer needs the original epoch in each such ID, receipt and rewind, and so new formats of those, of exports and of backups. That was only designed.
 - A revert of cluster version 4 was never atomic, and returns shard by shard.

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -18,6 +19,9 @@ const (
 	resultCounterOutcome
 )
 
+// pastEpochsBit is added to that byte if RequestRecord.PastEpochs follows the result, which it does only without an annotation.
+const pastEpochsBit = 1 << 7
+
 // presenceOfKeyLists replaces the Presence in the encoding of a ScopeRule with list IDs.
 const presenceOfKeyLists = 3
 
@@ -27,12 +31,16 @@ const presenceOfOrigin = 4
 // presenceOfImport marks RequestRecord.IsImported in the same way.
 const presenceOfImport = 5
 
+// presenceOfPastEpochs marks RequestRecord.PastEpochs and RequestRecord.ReappliedVersion in the same way.
+const presenceOfPastEpochs = 6
+
 // The bits of the byte that follows IsFinished in an encoded Rewind.
 const (
 	inexactBit = 1 << iota
 	invertedBit
 	endVersionBit
 	firstVersionBit
+	generationBit
 )
 
 // RequestRecord is the first result of a request ID, as a backup holds it, or else a Rewind.
@@ -50,23 +58,36 @@ type RequestRecord struct {
 	Origins []Origin
 	// IsImported is set from version.V4 on if a restore has stored the record, and no client's command.
 	IsImported bool
-	// Rewind, unless it is nil, replaces all fields but Epoch. As a record it expires with the request IDs that it
-	// covers, and is copied with them.
+	// PastEpochs is empty unless a promotion has dropped the request.
+	PastEpochs PastEpochs
+	// ReappliedVersion, unless it is zero, is that of the entry that has put the request back. An export does not carry it.
+	ReappliedVersion base.Version
+	// Rewind, unless it is nil, replaces all fields but Epoch, PastEpochs and Result.Version. As a record it expires with the
+	// request IDs that it covers, and is copied with them.
 	Rewind *Rewind
 }
 
 // IsRestricted reports whether a restore has limited r to some keys. An export cannot express that.
 func (r *RequestRecord) IsRestricted() bool { return len(r.Origins)+len(r.Scope) > 0 }
 
-// EncodeAnnotation returns the encoding of r.IsImported, r.Origins, r.Scope and r.Rewind, which is empty if all are.
+// GetEntryVersion returns the version of the entry that has executed the request in this shard, unless r.IsImported is set.
+func (r *RequestRecord) GetEntryVersion() base.Version {
+	return cmp.Or(r.ReappliedVersion, r.Result.Version)
+}
+
+// EncodeAnnotation returns the encoding of the fields of r from Scope on, which is empty if all are.
 func (r *RequestRecord) EncodeAnnotation() []byte {
-	if !r.IsRestricted() && r.Rewind == nil && !r.IsImported {
+	if !r.IsRestricted() && r.Rewind == nil && !r.IsImported && r.PastEpochs == "" {
 		return nil
 	}
-	ruleCount := len(r.Origins) + len(r.Scope)
+	ruleCount := len(r.Origins) + len(r.Scope) + min(len(r.PastEpochs), 1)
 	buffer := codec.AppendUvarint(nil, ruleCount)
 	if r.IsImported {
 		buffer = append(codec.AppendBytes(codec.AppendUvarint(buffer[:0], ruleCount+1), []byte{}), presenceOfImport)
+	}
+	if r.PastEpochs != "" {
+		buffer = append(codec.AppendBytes(buffer, []byte{}), presenceOfPastEpochs)
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, r.PastEpochs), r.ReappliedVersion)
 	}
 	for _, origin := range r.Origins {
 		buffer = append(codec.AppendBytes(buffer, []byte{}), presenceOfOrigin)
@@ -100,18 +121,25 @@ func (r *Rewind) appendTo(buffer []byte) []byte {
 		buffer[flagsIndex] |= firstVersionBit
 		buffer = codec.AppendUvarint(buffer, r.FirstVersion)
 	}
+	if r.Generation != 0 {
+		buffer[flagsIndex] |= generationBit
+		buffer = codec.AppendUvarint(buffer, r.Generation)
+	}
 	return appendBounds(appendHashes(buffer, r.KeptHashes), r.Bounds)
 }
 
 // readRewind reads all remaining bytes.
 func readRewind(reader *codec.Reader) *Rewind {
 	r := &Rewind{Prefix: reader.ReadBytes(), First: base.ReadEpoch(reader), End: base.ReadEpoch(reader), IsFinished: reader.ReadBool()}
-	flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit | firstVersionBit)
+	flags := reader.ReadBounded(inexactBit | invertedBit | endVersionBit | firstVersionBit | generationBit)
 	if flags&endVersionBit != 0 {
 		r.EndVersion = base.Version(reader.ReadUvarint())
 	}
 	if flags&firstVersionBit != 0 {
 		r.FirstVersion = base.Version(reader.ReadUvarint())
+	}
+	if flags&generationBit != 0 {
+		r.Generation = base.Generation(reader.ReadBounded(math.MaxUint32))
 	}
 	r.IsInexact, r.IsInverted, r.KeptHashes = flags&inexactBit != 0, flags&invertedBit != 0, readHashes(reader)
 	for reader.GetRemaining() > 0 {
@@ -162,6 +190,10 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 			r.IsImported = true
 			continue
 		}
+		if rule.Presence == presenceOfPastEpochs {
+			r.PastEpochs, r.ReappliedVersion = ReadPastEpochs(&reader), base.Version(reader.ReadUvarint())
+			continue
+		}
 		if rule.Presence == presenceOfOrigin {
 			r.Origins = append(r.Origins, readOrigin(&reader))
 			continue
@@ -181,7 +213,7 @@ func (r *RequestRecord) DecodeAnnotation(data []byte) error {
 
 // GetSize returns the bytes of the fields of r that have a variable size.
 func (r *RequestRecord) GetSize() int {
-	return len(r.RequestID) + len(r.Result.Counters) + len(r.Result.Parts)
+	return len(r.RequestID) + len(r.Result.Counters) + len(r.Result.Parts) + len(r.PastEpochs)
 }
 
 // AppendImport appends the encoding of a Command whose Imports are records.
@@ -194,6 +226,7 @@ func appendRecords(buffer []byte, records []RequestRecord, hasAnnotations bool) 
 	for _, record := range records {
 		buffer = codec.AppendUint64(codec.AppendBytes(buffer, record.RequestID), record.Fingerprint)
 		buffer = codec.AppendUvarint(buffer, record.Result.Version)
+		kindIndex := len(buffer)
 		switch result := &record.Result; {
 		case result.HasCounterOutcome():
 			buffer = codec.AppendUvarint(append(buffer, resultCounterOutcome), result.FailedCondition)
@@ -205,6 +238,9 @@ func appendRecords(buffer []byte, records []RequestRecord, hasAnnotations bool) 
 		}
 		if hasAnnotations {
 			buffer = codec.AppendBytes(buffer, record.EncodeAnnotation())
+		} else if record.PastEpochs != "" {
+			buffer[kindIndex] |= pastEpochsBit
+			buffer = codec.AppendBytes(buffer, record.PastEpochs)
 		}
 	}
 	return buffer
@@ -218,13 +254,17 @@ func readRecords(reader *codec.Reader, hasAnnotations bool) []RequestRecord {
 		record := RequestRecord{RequestID: reader.ReadBytes(), Fingerprint: reader.ReadUint64()}
 		record.Result = Result{Status: StatusApplied, Version: base.Version(reader.ReadUvarint())}
 		var failedCondition uint64
-		resultKind := reader.ReadUint8()
+		flaggedKind := reader.ReadUint8()
+		resultKind := flaggedKind &^ pastEpochsBit
 		if resultKind != resultApplied {
 			failedCondition = reader.ReadUvarint()
 			record.Result.Status, record.Result.FailedCondition = StatusConditionFailed, int(failedCondition)
 		}
 		if resultKind == resultCounterOutcome {
 			record.Result.ReadCounterOutcome(reader)
+		}
+		if flaggedKind&pastEpochsBit != 0 {
+			record.PastEpochs = ReadPastEpochs(reader)
 		}
 		if hasAnnotations && record.DecodeAnnotation(reader.ReadBytes()) != nil {
 			reader.Fail()

@@ -176,8 +176,10 @@ type Reapplication struct {
 	IsTentative bool
 	// WithheldStatus, unless zero, adds an undecided transaction to the work list with that conflict, and leaves it undecided.
 	WithheldStatus Status
-	// Reverted belongs to a transaction with the end of one revert.
+	// Reverted belongs to a transaction with the end of one revert. It is used only after a promotion of version.V5 or earlier.
 	Reverted RevertedVersions
+	// ReceiptEpochs belongs to a part of a multi-tag transaction. It is the PastEpochs of the request, which only the home has.
+	ReceiptEpochs PastEpochs
 	// Resolution belongs to ReapplyForce and ReapplyDiscard, and to a transaction with IsDroppedDiscard.
 	Resolution Resolution
 	// OverridesRejection belongs to ReapplyForce. It is set if the operator has seen the conflict as StatusRequestIDReused.
@@ -292,6 +294,9 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 	if r.Part.IsSet() && !r.IsVersion5 {
 		buffer = codec.AppendUvarint(buffer, r.Part.Fingerprint)
 	}
+	if !r.IsVersion5 {
+		buffer = codec.AppendBytes(buffer, r.ReceiptEpochs)
+	}
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
 	}
@@ -333,6 +338,9 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	r.OriginalSequence, r.Rank, r.Part = reader.ReadUvarint(), int(reader.ReadBounded(math.MaxInt32)), readExportedPart(reader)
 	if r.Part.IsSet() && !r.IsVersion5 {
 		r.Part.Fingerprint = reader.ReadUvarint()
+	}
+	if !r.IsVersion5 {
+		r.ReceiptEpochs = ReadPastEpochs(reader)
 	}
 	for _, version := range r.listVersions() {
 		*version = base.Version(reader.ReadUvarint())

@@ -64,7 +64,7 @@ func (r Rewinds) FindUnfinished(prefix []byte) *Rewind {
 		overlap := slices.MaxFunc([][]byte{prefix, rewind.Prefix}, bytes.Compare)
 		isFinished := slices.ContainsFunc(r, func(other *Rewind) bool { return other.IsFinished && other.IsSameOperation(rewind) })
 		if !isFinished && bytes.HasPrefix(overlap, prefix) && bytes.HasPrefix(overlap, rewind.Prefix) &&
-			r.evaluateEpoch(rewind.Epoch, overlap, func(*Rewind) bool { return false }) == PresenceKept {
+			r.evaluateEpoch(rewind.getExecution(), overlap, func(*Rewind) bool { return false }) == PresenceKept {
 			return rewind
 		}
 	}

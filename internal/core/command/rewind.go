@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
 
@@ -28,9 +29,10 @@ func IsRewindRequestID(requestID []byte) bool {
 	return bytes.HasPrefix(requestID, []byte(rewindRequestIDPrefix))
 }
 
-// IsRewindEnd reports whether r holds a finished Rewind of a restore or a revert, and not the loss of a salvage.
+// IsRewindEnd reports whether r holds a finished Rewind of a restore or a revert, and not the loss of a salvage. It is false
+// for one that has returned under version.V6, whose end is a record of its own.
 func (r *RequestRecord) IsRewindEnd() bool {
-	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0 && !r.Rewind.IsKeyList()
+	return r.Rewind != nil && r.Rewind.IsFinished && len(r.Rewind.Bounds) == 0 && !r.Rewind.IsKeyList() && r.Rewind.Generation == 0 && r.PastEpochs == ""
 }
 
 // Presence says whether the current state of a key follows from a past write. A later write of a client does not
@@ -67,8 +69,13 @@ type Rewind struct {
 	// FirstVersion exempts the writes before that version. It needs version.V5. If it exceeds the EndVersion of an inexact
 	// Rewind, only the versions from EndVersion up to but excluding FirstVersion are exempt. That needs version.V6.
 	FirstVersion base.Version
-	// Epoch is that of the entry that stored the Rewind. It is not encoded.
-	Epoch base.Epoch
+	// Generation, unless it is zero, has executed the revert, and a promotion has dropped it. First and End then apply to the epoch that
+	// a write had in Generation, and EndVersion to RequestRecord.GetEntryVersion. It needs version.V6.
+	Generation base.Generation
+	// Epoch is that of the entry that stored the Rewind, and pastEpochs and entryVersion are those of its record. They are not encoded.
+	Epoch        base.Epoch
+	pastEpochs   PastEpochs
+	entryVersion base.Version
 	// listID is the hash of KeptHashes and Bounds, which CollectRewinds sets if hasKeyList. It is not encoded.
 	listID uint64
 }
@@ -94,6 +101,46 @@ func (r *Rewind) IsKeyList() bool { return r.End == 0 && r.hasKeyList() }
 
 // CoversEpoch reports whether epoch is in the range from First to End.
 func (r *Rewind) CoversEpoch(epoch base.Epoch) bool { return r.First <= epoch && epoch < r.End }
+
+// execution says when a write or a Rewind took effect.
+type execution struct {
+	epoch        base.Epoch
+	pastEpochs   PastEpochs
+	entryVersion base.Version
+}
+
+func (r *RequestRecord) getExecution() execution {
+	return execution{r.Epoch, r.PastEpochs, r.GetEntryVersion()}
+}
+
+func (r *Rewind) getExecution() execution { return execution{r.Epoch, r.pastEpochs, r.entryVersion} }
+
+// computeCoverage returns the Presence that r gives to e, if r is exact and has its full effect on the key.
+func (r *Rewind) computeCoverage(e execution) Presence {
+	if r.Generation != 0 {
+		epoch, isDropped := e.pastEpochs.findEpoch(r.Generation)
+		switch {
+		case e.entryVersion >= r.EndVersion:
+			return PresenceKept
+		case isDropped && epoch == 0:
+			return PresenceUnknown
+		case isDropped:
+			e.epoch = epoch
+		}
+	}
+	if r.CoversEpoch(e.epoch) {
+		return PresenceRemoved
+	}
+	return PresenceKept
+}
+
+// AppendCoverage appends a value that is the same for two records only if each of r covers them alike.
+func (r Rewinds) AppendCoverage(buffer []byte, record *RequestRecord) []byte {
+	for _, rewind := range r {
+		buffer = codec.AppendBool(append(buffer, byte(rewind.computeCoverage(record.getExecution()))), rewind.exemptsVersion(record.Result.Version))
+	}
+	return buffer
+}
 
 // ScopeRule gives the Presence of a write in the keys with Prefix.
 type ScopeRule struct {
@@ -140,7 +187,8 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 	for _, record := range records {
 		if record.Rewind != nil {
 			rewind := *record.Rewind
-			if rewind.Epoch = record.Epoch; rewind.hasKeyList() {
+			rewind.Epoch, rewind.pastEpochs, rewind.entryVersion = record.Epoch, record.PastEpochs, record.GetEntryVersion()
+			if rewind.hasKeyList() {
 				rewind.listID = xxhash.Sum64(appendBounds(appendHashes(nil, rewind.KeptHashes), rewind.Bounds))
 			}
 			if rewind.IsInverted {
@@ -150,13 +198,20 @@ func CollectRewinds(records []RequestRecord) (rewinds Rewinds) {
 		}
 	}
 	slices.SortStableFunc(rewinds, func(a, b *Rewind) int {
-		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.getRankInEpoch(), b.getRankInEpoch()))
+		order := cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.getRankInEpoch(), b.getRankInEpoch()))
+		if order == 0 && a.Generation != 0 { // Each ends after those that it covers.
+			return cmp.Compare(b.End, a.End)
+		}
+		return order
 	})
 	return rewinds
 }
 
-// getRankInEpoch is 1 for an exact Rewind of a reapplied revert, which is the oldest of its epoch, and otherwise 0.
+// getRankInEpoch is -1 with a Generation, 1 for any other exact Rewind of a reapplied revert, which is the oldest of its epoch, and otherwise 0.
 func (r *Rewind) getRankInEpoch() int {
+	if r.Generation != 0 {
+		return -1
+	}
 	if r.EndVersion != 0 && !r.IsInexact {
 		return 1
 	}
@@ -169,7 +224,7 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 		return PresenceRemoved
 	}
 	isExempt := func(rewind *Rewind) bool { return rewind.keepsKey(key) }
-	return max(r.evaluateRule(record.Scope.findRule(key), key), r.selectForRecord(record).evaluateEpoch(record.Epoch, key, isExempt))
+	return max(r.evaluateRule(record.Scope.findRule(key), key), r.selectForRecord(record).evaluateEpoch(record.getExecution(), key, isExempt))
 }
 
 // selectForRecord omits each Rewind whose versions exempt record.
@@ -178,6 +233,9 @@ func (r Rewinds) selectForRecord(record *RequestRecord) Rewinds {
 }
 
 func (r *Rewind) exemptsVersion(version base.Version) bool {
+	if r.Generation != 0 { // It can still undo a Rewind that covers version.
+		return false
+	}
 	if r.IsInexact && r.EndVersion != 0 && r.FirstVersion > r.EndVersion {
 		return r.EndVersion <= version && version < r.FirstVersion
 	}
@@ -233,16 +291,16 @@ func (r Rewinds) SelectKeyLists(records []RequestRecord) (lists []Rewind) {
 	return lists
 }
 
-// evaluateEpoch returns the Presence in key of a write of epoch. It ignores each Rewind for which isExempt is true.
+// evaluateEpoch returns the Presence in key of write. It ignores each Rewind for which isExempt is true.
 //
 // A Rewind is itself subject to the later ones: reverting to the time before a revert brings its writes back.
-func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isExempt func(*Rewind) bool) Presence {
+func (r Rewinds) evaluateEpoch(write execution, key []byte, isExempt func(*Rewind) bool) Presence {
 	// effects[i] is the Presence that r[i] gives to the writes that it covers.
 	effects := make([]Presence, 0, len(r))
-	combineEffects := func(epoch base.Epoch, isOfRewind bool) (presence Presence) {
+	combineEffects := func(e execution, isOfRewind bool) (presence Presence) {
 		for index, effect := range effects {
-			if r[index].CoversEpoch(epoch) && (!isOfRewind || !r[index].isLossOfKeys()) {
-				presence = max(presence, effect)
+			if effect > presence && (!isOfRewind || !r[index].isLossOfKeys()) {
+				presence = max(presence, min(effect, r[index].computeCoverage(e)))
 			}
 		}
 		return presence
@@ -252,7 +310,7 @@ func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isExempt func(*Rewi
 			effects = append(effects, PresenceKept)
 			continue
 		}
-		switch own := combineEffects(rewind.Epoch, true); {
+		switch own := combineEffects(rewind.getExecution(), true); {
 		case own == PresenceRemoved:
 			effects = append(effects, PresenceKept)
 		case own == PresenceUnknown || !rewind.IsFinished || rewind.IsInexact:
@@ -261,7 +319,7 @@ func (r Rewinds) evaluateEpoch(epoch base.Epoch, key []byte, isExempt func(*Rewi
 			effects = append(effects, PresenceRemoved)
 		}
 	}
-	return combineEffects(epoch, false)
+	return combineEffects(write, false)
 }
 
 // ComputeScope returns the Scope that record needs in a shard that has none of r, and gets only the keys with prefix.
@@ -291,7 +349,7 @@ func (r Rewinds) ComputeScope(record *RequestRecord, prefix []byte) (scope Scope
 
 // computeRule combines r and record.Scope for the keys that start with prefix and match no longer prefix of either.
 func (r Rewinds) computeRule(record *RequestRecord, prefix []byte) ScopeRule {
-	earlier, later := record.Scope.findRule(prefix), r.selectForRecord(record).computeEpochRule(record.Epoch, prefix)
+	earlier, later := record.Scope.findRule(prefix), r.selectForRecord(record).computeEpochRule(record.getExecution(), prefix)
 	rule := ScopeRule{Prefix: prefix, Presence: max(earlier.Presence, later.Presence)}
 	isUnconditional := func(part ScopeRule) bool { return part.Presence != PresenceKept && !part.hasKeyLists() }
 	if !isUnconditional(earlier) && !isUnconditional(later) {
@@ -305,16 +363,16 @@ func mergeListIDs(a, b []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// computeEpochRule returns the effect of r on a write of epoch, with unsorted list IDs. It evaluates each key list alone.
+// computeEpochRule returns the effect of r on write, with unsorted list IDs. It evaluates each key list alone.
 // That suffices, because a restore covers all earlier epochs, and a salvage changes the effect of no other Rewind.
-func (r Rewinds) computeEpochRule(epoch base.Epoch, prefix []byte) (rule ScopeRule) {
+func (r Rewinds) computeEpochRule(write execution, prefix []byte) (rule ScopeRule) {
 	// mayBeRestored is set once an unfinished or inexact restore may have brought back what an earlier Rewind removed.
 	mayBeRestored := false
 	for _, list := range r {
 		if !list.hasKeyList() || list.IsKeyList() {
 			continue
 		}
-		presence := r.evaluateEpoch(epoch, prefix, func(other *Rewind) bool { return other.hasKeyList() && other.listID != list.listID })
+		presence := r.evaluateEpoch(write, prefix, func(other *Rewind) bool { return other.hasKeyList() && other.listID != list.listID })
 		if presence == PresenceRemoved && !mayBeRestored {
 			rule.RemovedListIDs = append(rule.RemovedListIDs, list.listID)
 		} else if presence != PresenceKept {
@@ -323,7 +381,7 @@ func (r Rewinds) computeEpochRule(epoch base.Epoch, prefix []byte) (rule ScopeRu
 			mayBeRestored = mayBeRestored || !list.isLossOfKeys()
 		}
 	}
-	switch presence := r.evaluateEpoch(epoch, prefix, (*Rewind).hasKeyList); {
+	switch presence := r.evaluateEpoch(write, prefix, (*Rewind).hasKeyList); {
 	case presence == PresenceRemoved && !mayBeRestored:
 		return ScopeRule{Presence: PresenceRemoved}
 	case presence != PresenceKept:

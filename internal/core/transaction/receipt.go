@@ -23,6 +23,8 @@ type Receipt struct {
 	CommitEpoch base.Epoch
 	// HomeRecoveryNumber is that of the term of the attempt.
 	HomeRecoveryNumber uint32
+	// PastEpochs is command.Reapplication.ReceiptEpochs.
+	PastEpochs command.PastEpochs
 }
 
 // NeedsReceipt reports whether shard stores a Receipt when it writes i.
@@ -32,7 +34,18 @@ func (i *Intent) NeedsReceipt(shard base.ShardID) bool {
 
 // MakeReceipt requires Intent.NeedsReceipt.
 func (c *Commit) MakeReceipt() Receipt {
-	return Receipt{Epoch: c.Epoch, Version: c.Version, CommitEpoch: c.CommitEpoch, HomeRecoveryNumber: c.Intent.Attempt.Term.GetRecoveryNumber()}
+	receipt := Receipt{Epoch: c.Epoch, Version: c.Version, CommitEpoch: c.CommitEpoch, HomeRecoveryNumber: c.Intent.Attempt.Term.GetRecoveryNumber()}
+	receipt.PastEpochs = c.Intent.GetReceiptEpochs()
+	return receipt
+}
+
+// GetReceiptEpochs returns the Receipt.PastEpochs of i.
+func (i *Intent) GetReceiptEpochs() command.PastEpochs {
+	if len(i.Reapplication) == 0 {
+		return ""
+	}
+	header, _ := command.DecodeReapplication(i.Reapplication) // The prepare rejects a malformed one.
+	return header.ReceiptEpochs
 }
 
 // AppendReceiptPrefix appends the start of the key of each RecordReceipt of period.
@@ -48,7 +61,11 @@ func AppendReceiptKey(buffer []byte, period uint32, fingerprint uint64) []byte {
 // AppendTo appends the stored value.
 func (r *Receipt) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.Epoch), r.Version)
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, r.CommitEpoch), r.HomeRecoveryNumber)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, r.CommitEpoch), r.HomeRecoveryNumber)
+	if r.PastEpochs == "" {
+		return buffer
+	}
+	return codec.AppendBytes(buffer, r.PastEpochs)
 }
 
 // DecodeReceipt is the inverse of Receipt.AppendTo.
@@ -57,6 +74,9 @@ func DecodeReceipt(value []byte) (Receipt, error) {
 	receipt := Receipt{
 		Epoch: base.ReadEpoch(&reader), Version: base.Version(reader.ReadUvarint()), CommitEpoch: base.ReadEpoch(&reader),
 		HomeRecoveryNumber: uint32(reader.ReadUvarint()),
+	}
+	if reader.GetRemaining() > 0 {
+		receipt.PastEpochs = command.ReadPastEpochs(&reader)
 	}
 	return receipt, reader.Finish()
 }
@@ -89,7 +109,7 @@ func MakeReceiptID(fingerprint uint64) []byte {
 // MakeRequestRecord returns r in the form that a backup holds and a command.Rewind covers.
 func (r *Receipt) MakeRequestRecord(fingerprint uint64) command.RequestRecord {
 	return command.RequestRecord{
-		RequestID: MakeReceiptID(fingerprint), Fingerprint: fingerprint, Epoch: r.CommitEpoch,
+		RequestID: MakeReceiptID(fingerprint), Fingerprint: fingerprint, Epoch: r.CommitEpoch, PastEpochs: r.PastEpochs,
 		Result: command.Result{Status: command.StatusApplied, Version: r.Version},
 	}
 }

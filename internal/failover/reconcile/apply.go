@@ -70,7 +70,11 @@ func ApplyTransactions(
 	if options.Outlines == nil {
 		options.Outlines = transactions
 	}
+	transactions = prepareTransactions(transactions)
 	outlines, err := outlineExports(prepareTransactions(options.Outlines), reapplier, promoted)
+	if err == nil {
+		transactions, outlines, err = outlines.mergeLinkedRewinds(transactions, reapplier, promoted)
+	}
 	if err != nil {
 		return summary, err
 	}
@@ -90,7 +94,7 @@ func ApplyTransactions(
 	if run.rewinds, err = outlines.listRewinds(reapplier, promoted); err != nil {
 		return summary, err
 	}
-	err = run.applySegments(prepareTransactions(transactions))
+	err = run.applySegments(transactions)
 	slices.SortStableFunc(summary.Conflicts, func(a, b Conflict) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))
 	})

@@ -84,9 +84,7 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 		r.previous.group = nil // Only the window still needs it.
 	}
 	if r.segment == 0 {
-		if r.window.summary.coverage.addTransaction(t, outline.lastRemovedVersion); t.IsRemoved {
-			outline.lastRemovedVersion = t.Version
-		}
+		r.addToCoverage(t, outline)
 	}
 	r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch)
 	switch segment := r.rewinds.findSegment(t.Shard, t.Version); {
@@ -112,6 +110,20 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 	return nil
 }
 
+func (r *applyRun) addToCoverage(t *Transaction, outline *exportOutline) {
+	for _, member := range t.members {
+		if r.addToCoverage(member, outline); member.IsRemoved {
+			outline.getGroup().removalVersion = member.Version
+		}
+	}
+	if t.members != nil {
+		return
+	}
+	if r.window.summary.coverage.addTransaction(t, outline.lastRemovedVersion); t.IsRemoved {
+		outline.lastRemovedVersion = t.Version
+	}
+}
+
 // applyThrough finishes the unranked transactions through a commit epoch. None of them depends on a later one.
 func (r *applyRun) applyThrough(epoch base.Epoch) error {
 	var complete []*scheduledTransaction
@@ -128,6 +140,7 @@ func (r *applyRun) applyThrough(epoch base.Epoch) error {
 			if delete(r.byAttempt, t.multiTag.parts[0].Part.Attempt); !t.multiTag.mayHaveCommitted() {
 				return true
 			}
+			t.multiTag.parts[0].addPastEpoch(t.epoch)
 			segment = r.rewinds.findMultiTagSegment(t.multiTag)
 		}
 		if segment == r.segment {

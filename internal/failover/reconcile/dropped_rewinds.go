@@ -46,7 +46,9 @@ func (id rewindID) matchesInstalled(installed kv.InstalledRewind) bool {
 
 // rewindMember is the transaction with the end of a restore or a revert in one shard. If it has several ends, it belongs to the first.
 type rewindMember struct {
-	id      rewindID
+	id rewindID
+	// ids has that of each end, in order.
+	ids     []rewindID
 	shard   base.ShardID
 	version base.Version
 	epoch   base.Epoch
@@ -94,9 +96,11 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 	if len(ends) == 0 {
 		return nil, nil
 	}
-	first := slices.MinFunc(ends, func(a, b command.RequestRecord) int { // A restore can also have the end of a revert.
-		return cmp.Or(cmp.Compare(a.Result.Version, b.Result.Version), cmp.Compare(len(a.RequestID), len(b.RequestID)))
-	})
+	slices.SortStableFunc(ends, compareEnds)
+	first := ends[0]
+	for index := range ends {
+		member.ids = append(member.ids, makeRewindID(&ends[index]))
+	}
 	member.id, member.shardCount = makeRewindID(&first), first.GetRewindShardCount()
 	for _, marker := range writeMarkers {
 		member.isLegacy = member.isLegacy || marker.Result.Version < first.Result.Version && member.shardCount == 0
@@ -105,6 +109,11 @@ func findRewindMember(t *Transaction) (*rewindMember, error) {
 		}
 	}
 	return member, nil
+}
+
+// compareEnds takes those of one transaction. A restore can also have the end of a revert, and a resolution gives all ends one version.
+func compareEnds(a, b command.RequestRecord) int {
+	return cmp.Or(cmp.Compare(a.Result.Version, b.Result.Version), cmp.Compare(makeRewindID(&a).compared, makeRewindID(&b).compared))
 }
 
 // markIncompleteMembers takes the members of a shard that precede t.
@@ -227,7 +236,7 @@ func joinRewinds(members []*rewindMember) (rewinds rewindSequence) {
 		return !hasWrite || isLegacy
 	})
 	slices.SortStableFunc(rewinds, compareRewinds)
-	return rewinds
+	return rewinds.joinMergedRewinds()
 }
 
 // maxJobTableSize exceeds the encoding of a staging.Table, and expectedJobTableSize is that of a few jobs.

@@ -276,5 +276,6 @@ func listClientWrites(decoded *command.Command, expiries []command.Expiry, templ
 func makeRequestWrite(request *command.RequestRecord, template Write) Write {
 	template.ExportedWrite = command.ExportedWrite{Version: request.Result.Version}
 	template.RequestID, template.Fingerprint, template.Counters = request.RequestID, request.Fingerprint, request.Result.Counters
+	template.PastEpochs = request.PastEpochs
 	return template
 }

@@ -266,9 +266,12 @@ func (d *keyDifference) visitRequests(visit func(*Write) error) error {
 	for request, err := range d.image.IterateRequestsAndRewinds(d.start.Epoch, base.MaxEpoch) {
 		if request.IsRewindEnd() {
 			expiredEnds = slices.DeleteFunc(expiredEnds, func(end command.RequestRecord) bool { return end.Result.Version == request.Result.Version })
-			request.RequestRecord = d.image.CompleteRewindEnd(command.MakeRewindEnd(request.Rewind, request.Result.Version))
+			end := d.image.CompleteRewindEnd(command.MakeRewindEnd(request.Rewind, request.Result.Version))
+			end.Epoch = request.Epoch
+			request.RequestRecord = end
 		}
 		if err == nil && request.Rewind == nil && d.includesRequest(&request) {
+			request.PastEpochs = request.PastEpochs.AddEpoch(d.generation, request.Epoch)
 			err = visit(new(makeRequestWrite(&request.RequestRecord, d.template)))
 		}
 		if err != nil {
@@ -291,8 +294,8 @@ func (d *keyDifference) includesRequest(request *kv.StoredRequest) bool {
 	}
 	// A restore imports records with old versions too. Below version.V4 it does not mark them, and only
 	// IsInLaterSlot shows some. The request ID of a retained rewind would make the transaction a conflict.
-	if request.IsImported || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
-		return version > computeVersion(d.start.EntryID)
+	if request.ReappliedVersion != 0 || request.IsImported || request.IsInLaterSlot || command.IsRewindRequestID(request.RequestID) {
+		return request.GetEntryVersion() > computeVersion(d.start.EntryID)
 	}
 	return kv.IsWrittenAfter(d.start, version, request.Epoch)
 }

@@ -75,7 +75,7 @@ func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyA
 	part.Action, part.Version, part.After, part.Previous, part.WithheldStatus = action, part.Writes[0].Version, 0, 0, 0
 	part.SetID(m.parts[0].GetID())
 	if requests := m.parts[0].Requests; len(requests) > 0 { // An export of version.V5 has the fingerprint only at the home.
-		part.Part.Fingerprint = requests[0].Fingerprint
+		part.Part.Fingerprint, part.ReceiptEpochs = requests[0].Fingerprint, requests[0].PastEpochs
 	}
 	return part
 }

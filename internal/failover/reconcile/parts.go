@@ -106,7 +106,7 @@ func listPartWrites(part *command.Reapplication, template Write) (writes []Write
 	for index, write := range part.Writes {
 		next := template
 		if next.ExportedWrite = write; index == 0 && len(part.Requests) > 0 {
-			next.RequestID, next.Fingerprint = part.Requests[0].RequestID, part.Requests[0].Fingerprint
+			next.RequestID, next.Fingerprint, next.PastEpochs = part.Requests[0].RequestID, part.Requests[0].Fingerprint, part.Requests[0].PastEpochs
 		}
 		writes = append(writes, next)
 	}

@@ -63,7 +63,9 @@ func (p *promotion) classifyTransactions(transactions TransactionSequence) Trans
 		transactions(func(next *Transaction, err error) bool {
 			if err == nil && next.CompleteEpoch == 0 {
 				next = new(*next)
-				p.classifyTransaction(next)
+				if p.classifyTransaction(next); !next.Part.IsSet() { // Only all parts together tell their epoch.
+					next.addPastEpoch(next.getRequestEpoch())
+				}
 			}
 			return yield(next, err)
 		})

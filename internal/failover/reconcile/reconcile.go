@@ -41,6 +41,8 @@ type Write struct {
 	// Fingerprint is that of the command with RequestID, and Counters are those of its result.
 	Fingerprint uint64
 	Counters    command.Counters
+	// PastEpochs is that field of the command.RequestRecord.
+	PastEpochs command.PastEpochs
 	// Discard belongs to Rules.IsDroppedDiscard.
 	Discard command.Resolution
 	// Time is the old leader's clock, in whole seconds. It is zero with IsMerged.
@@ -133,7 +135,7 @@ func ExportWrites(plan *failoverpb.Plan, sources []offline.Source, promoted Prom
 	logsByShard, unreadableEnds := readLogs(plan, choices, sources, summary)
 	for shard, logs := range logsByShard {
 		task := &shardTask{
-			shard: base.ShardID(shard), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
+			shard: base.ShardID(shard), generation: base.Generation(plan.Report.Generation - 1), promoted: promoted, emit: emit, logs: rankStoredLogs(logs),
 			removedVersion: base.Version(affectedShards[shard].GetRemovedVersions().GetLast()), firstVersion: firstVersions[shard],
 			listsRejections: plan.Report.Generation > 2 && affectedShards[shard] != nil,
 			resumedAt:       resumptions[shard].End, historyHasConditions: version.DecodeStored(plan.Membership.GetTopology().GetClusterVersion()) >= version.V4,

@@ -163,7 +163,9 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 	parts := make([]command.ReappliedPart, len(shards))
 	for index, shard := range shards {
 		header := t.Reapplication
-		header.Epoch = item.Epoch
+		if header.Epoch = item.Epoch; len(t.Requests) > 0 {
+			header.ReceiptEpochs = t.Requests[0].PastEpochs
+		}
 		if header.Writes, header.Part.PartCount = writesByShard[shard], len(shards); index > 0 {
 			header.Requests, header.Resolution, header.Part.PartCount = nil, command.Resolution{}, 0
 		}

@@ -60,9 +60,11 @@ type step struct {
 // shardTask exports one shard. Its cursor moves along the best log without a gap: an exported value includes the effect
 // of each earlier transaction on its key, so a transaction after a gap would restore the missing ones in part.
 type shardTask struct {
-	shard    base.ShardID
-	promoted PromotedShards
-	emit     func(*Write) error
+	shard base.ShardID
+	// generation is the one that the promotion has ended.
+	generation base.Generation
+	promoted   PromotedShards
+	emit       func(*Write) error
 	// logs are ranked, the best first.
 	logs []*storedLog
 	// retained is the promoted log. It is zero if no replica survived.

@@ -35,6 +35,8 @@ type Transaction struct {
 	withheldReason Reason
 	// isRefusedMember is set if the transaction belongs to a droppedRewind that does not return.
 	isRefusedMember bool
+	// members are the exported transactions that mergeMembers has replaced by this one.
+	members []*Transaction
 	// partSize is ApplyOptions.PartSize.
 	partSize int
 }
@@ -70,6 +72,32 @@ func (t *Transaction) modifyPieces(modify func(piece *command.Reapplication)) {
 			})
 		}
 	}
+}
+
+// getRequestEpoch returns the epoch of all requests of t, or zero. A merged transaction is of one epoch if it is from the history,
+// or if its generation has only put it back.
+func (t *Transaction) getRequestEpoch() base.Epoch {
+	if t.IsMerged && !t.LacksRejections && t.OriginalGeneration == 0 {
+		return 0
+	}
+	return t.Epoch
+}
+
+// addPastEpoch gives each request of t its epoch in t.Generation, unless the export has that.
+func (t *Transaction) addPastEpoch(epoch base.Epoch) {
+	generation := t.Generation
+	isReapplied := t.OriginalGeneration != 0 || t.Part.IsSet() && base.Generation(t.Part.Term.CountPromotions())+1 < generation
+	t.modifyPieces(func(piece *command.Reapplication) {
+		piece.Requests = slices.Clone(piece.Requests)
+		for index := range piece.Requests {
+			request := &piece.Requests[index]
+			request.PastEpochs = request.PastEpochs.AddEpoch(generation, epoch)
+			isEarlier := isReapplied || request.Result.Version < base.Version(generation-1)*base.VersionsPerGeneration
+			if isEarlier && request.PastEpochs.GetFirstGeneration() == generation {
+				request.PastEpochs = command.UnknownPastEpochs + request.PastEpochs
+			}
+		}
+	})
 }
 
 // limitVersions lowers the versions of t, its writes and its results to limit.

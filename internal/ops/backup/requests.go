@@ -60,6 +60,7 @@ func convertRequests(
 	for index := range records {
 		record := &records[index]
 		record.Scope = scopes.computeScope(record)
+		record.PastEpochs, record.ReappliedVersion = "", 0
 		if mergesShards && record.Result.Status == command.StatusApplied && !slices.Contains(record.Origins, source) {
 			record.Origins = append(slices.Clip(record.Origins), source)
 		}

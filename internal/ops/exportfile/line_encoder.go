@@ -88,6 +88,9 @@ func (t *jsonText) addContents(l *line, shard base.ShardID) {
 	t.addBytes(`"request_id":`, `"request_id_base64":`, l.RequestID, l.BinaryRequestID)
 	t.addQuotedUint(`"request_fingerprint":`, l.Fingerprint)
 	t.addIntList(`"request_counters":`, l.Counters)
+	if l.PastEpochs != "" {
+		t.addString(`"request_epochs":`, l.PastEpochs)
+	}
 	t.addNonzeroTime(`"time":`, l.Time)
 	t.addBool(`"committed":`, l.Committed)
 	t.addNonzeroTime(`"expires_at":`, l.ExpiresAt)

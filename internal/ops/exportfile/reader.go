@@ -199,11 +199,16 @@ func (c *lineContents) appendTo(transaction *command.Reapplication) error {
 	if c.request == nil {
 		return c.err
 	}
-	if count := len(transaction.Requests); count > 0 && bytes.Equal(transaction.Requests[count-1].RequestID, c.request.RequestID) {
+	if count := len(transaction.Requests); count > 0 && isSameExecution(&transaction.Requests[count-1], c.request) {
 		transaction.Requests = transaction.Requests[:count-1] // Each write of a client's transaction repeats its ID.
 	}
 	transaction.Requests = append(transaction.Requests, *c.request)
 	return c.err
+}
+
+// isSameExecution is false for two executions of one request ID, which a merged transaction has around a revert.
+func isSameExecution(a, b *command.RequestRecord) bool {
+	return bytes.Equal(a.RequestID, b.RequestID) && a.Result.Version == b.Result.Version && a.PastEpochs == b.PastEpochs
 }
 
 // decodeContents depends on no other line, and accepts one that checkLine would refuse.
@@ -253,9 +258,10 @@ func (l *line) decodeRequest(contents *lineContents) error {
 	if err == nil && (len(requestID) == 0 || len(requestID) > command.MaxRequestIDSize) {
 		err = fmt.Errorf("request ID size=%d, expected 1 to %d", len(requestID), command.MaxRequestIDSize)
 	}
+	pastEpochs, epochsError := command.ParsePastEpochs(l.PastEpochs)
 	contents.request = &command.RequestRecord{
-		RequestID: requestID, Fingerprint: l.Fingerprint,
+		RequestID: requestID, Fingerprint: l.Fingerprint, PastEpochs: pastEpochs,
 		Result: command.Result{Status: command.StatusApplied, Version: l.Version, Counters: command.MakeCounters(l.Counters...)},
 	}
-	return cmp.Or(err, command.CheckLimit("counter count", len(l.Counters), command.MaxAdditionCount))
+	return cmp.Or(err, epochsError, command.CheckLimit("counter count", len(l.Counters), command.MaxAdditionCount))
 }

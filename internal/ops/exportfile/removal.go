@@ -60,7 +60,7 @@ func appendRemovalLines(lines []line, removed *command.Reapplication) []line {
 			index, lines = len(lines), append(lines, line{Version: request.Result.Version})
 		}
 		delete(indexesByVersion, request.Result.Version)
-		lines[index].setRequest(request.RequestID, request.Fingerprint, request.Result.Counters)
+		lines[index].setRequest(request.RequestID, request.Fingerprint, request.Result.Counters, request.PastEpochs)
 	}
 	if len(lines) == 0 { // The shard must still pass this position before it accepts its dropped writes.
 		lines = append(lines, line{Version: removed.Version})

@@ -42,6 +42,7 @@ type line struct {
 	BinaryRequestID    []byte       `json:"request_id_base64,omitempty"`
 	Fingerprint        uint64       `json:"request_fingerprint,omitzero,string"`
 	Counters           []int64      `json:"request_counters,omitempty"`
+	PastEpochs         string       `json:"request_epochs,omitzero"`
 	Time               time.Time    `json:"time,omitzero"`
 	Committed          bool         `json:"committed"`
 	// ExpiresAt and TTL are the fields of the write's command.Expiry.
@@ -169,10 +170,10 @@ func makeLine(write *command.ExportedWrite) line {
 	return result
 }
 
-func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command.Counters) {
+func (l *line) setRequest(requestID []byte, fingerprint uint64, counters command.Counters, pastEpochs command.PastEpochs) {
 	if len(requestID) > 0 {
 		l.RequestID, l.BinaryRequestID = jsonapi.EncodeBytes(requestID)
-		l.Fingerprint, l.Counters = fingerprint, counters.ListValues()
+		l.Fingerprint, l.Counters, l.PastEpochs = fingerprint, counters.ListValues(), pastEpochs.String()
 	}
 }
 
@@ -215,7 +216,7 @@ func (w *Writer) WriteDropped(write *reconcile.Write) error {
 		OriginalGeneration: write.Rules.OriginalGeneration, OriginalTransaction: write.Rules.OriginalVersion,
 		OriginalSequence: write.Rules.OriginalSequence, Part: makePart(write.Rules.Part),
 	}
-	next.setRequest(write.RequestID, write.Fingerprint, write.Counters)
+	next.setRequest(write.RequestID, write.Fingerprint, write.Counters, write.PastEpochs)
 	if write.Rules.IsDroppedDiscard() {
 		next.Discard = &discard{time.UnixMilli(write.Discard.UnixMilli).UTC(), write.Discard.Actor, write.Discard.Reason}
 	}

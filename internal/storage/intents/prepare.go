@@ -51,7 +51,7 @@ func (m *Machine) applyPrepare(index int, result *transaction.StepResult) error 
 	if err := m.findExpiringCounters(candidate); err != nil {
 		return err
 	}
-	if step.RetryRule == transaction.RetryByEachShard {
+	if step.RetryRule == transaction.RetryByEachShard || candidate.GetReceiptEpochs() != "" { // An export can have two executions.
 		if err := m.shard.KeepReceipt(candidate.Fingerprint); err != nil {
 			return err
 		}

@@ -135,7 +135,7 @@ func (s *transactionShard) openFeedPart(commit *transaction.Commit) {
 		Index: commit.Position.Index, RequestID: intent.RequestID, Attempt: intent.Attempt, CommitEpoch: commit.CommitEpoch, PartCount: commit.Votes.CountParts(),
 	}
 	if len(intent.Reapplication) > 0 {
-		requestID, _, _ := describeReappliedRequest(intent.Reapplication, command.Result{}) // The prepare has decoded it.
+		requestID, _, _ := describeReappliedRequest(intent.Reapplication, command.Result{}, 0) // The prepare has decoded it.
 		header.Kind, header.RequestID = feed.KindReapplied, requestID
 	}
 	f.OpenRecord(header, s.batch.epoch)

@@ -8,6 +8,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -161,17 +162,21 @@ func (b *Batch) hasStoredExpiry() bool {
 	return slices.ContainsFunc(b.expiries, func(expiry schema.Expiry) bool { return expiry.Deadline != 0 })
 }
 
-// describeReapplication returns the argument of recordTransaction for the installed part. A job, a restore and a revert have no delta.
-func (b *Batch) describeReapplication(installed *command.Reapplication) *command.Reapplication {
-	if header := b.command.Reapplication; header != nil && header.Legacy == nil && !installed.HasRewindRequest() {
-		transaction := &command.Reapplication{
-			Version: base.ComputeVersion(b.entry.Term, b.entry.Index), Writes: slices.Clone(installed.Writes), Requests: installed.Requests,
+// describeReapplication returns the argument of recordTransaction for the installed part. The changed keys would not tell which request IDs
+// belong to its writes, nor separate two reverts of one epoch. The records of all parts of a job have the version of its commit.
+// Under version.V5 a job, a restore and a revert have no record.
+func (b *Batch) describeReapplication(installed *command.Reapplication, installation reapply.Installation) *command.Reapplication {
+	header, version := installation.Header, installation.Version
+	if header == nil {
+		header, version = b.command.Reapplication, base.ComputeVersion(b.entry.Term, b.entry.Index)
+		if header == nil || header.Legacy != nil || installed.HasRewindRequest() {
+			return nil
 		}
-		transaction.SetID(header.GetID())
-		transaction.IsCommand, transaction.IsUnconditional = header.IsCommand, header.IsUnconditional
-		return transaction
 	}
-	return nil
+	transaction := &command.Reapplication{Version: version, Writes: slices.Clone(installed.Writes), Requests: installed.Requests}
+	transaction.SetID(header.GetID())
+	transaction.IsCommand, transaction.IsUnconditional = header.IsCommand, header.IsUnconditional
+	return transaction
 }
 
 // keepIntermediateValue takes the record of userKey that b.epoch has written with version, and now replaces.

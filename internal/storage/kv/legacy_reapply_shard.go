@@ -74,9 +74,9 @@ func (s legacyShard) planLegacyRequests(exported *command.Reapplication, promoti
 		}
 	}
 	if lastWrite != 0 {
-		plan.rewinds = []command.Rewind{{End: s.batch.epoch + 1, EndVersion: lastWrite, IsFinished: true, IsInexact: true}}
+		plan.rewinds = []command.RequestRecord{{Rewind: &command.Rewind{End: s.batch.epoch + 1, EndVersion: lastWrite, IsFinished: true, IsInexact: true}}}
 		if position != exported.Version {
-			plan.rewinds[0].Prefix = computeCommonPrefix(exported.Writes)
+			plan.rewinds[0].Rewind.Prefix = computeCommonPrefix(exported.Writes)
 		}
 	}
 	firstCommand, _, err := s.LoadRecord(append(legacyreapply.AppendRecordID(nil, promotionCount, nil), legacyreapply.RecordedPartsSuffix))
@@ -89,7 +89,7 @@ func (s legacyShard) planLegacyRequests(exported *command.Reapplication, promoti
 	if _, plan.firstRewindSlot, err = s.batch.listSlots(s.handle, nil); err != nil {
 		return plan, err
 	}
-	ends, _, err := s.listRevertRewinds(&command.Reapplication{Requests: exported.Requests}, firstCommand.Epoch, 0)
+	ends, _, err := s.listRevertRewinds(&command.Reapplication{Requests: exported.Requests}, reapply.Installation{FirstEpoch: firstCommand.Epoch})
 	plan.rewinds = append(plan.rewinds, ends...)
 	return plan, err
 }

@@ -89,7 +89,7 @@ type reapplyTransaction interface {
 // openTransaction is reapply.OpenTransaction with the rules that the format of header selects.
 func (s *reapplyShard) openTransaction(context reapply.Context, state *reapply.State, header *command.Reapplication) reapplyTransaction {
 	if header.IsVersion5 {
-		if transaction := reapplyv5.OpenTransaction(version5Shard{s}, context, state, header); transaction != nil {
+		if transaction := reapplyv5.OpenTransaction(s, context, state, header); transaction != nil {
 			return transaction
 		}
 	} else if transaction := reapply.OpenTransaction(s, context, state, header); transaction != nil {
@@ -155,7 +155,11 @@ func (s *reapplyShard) ReadValue(key []byte) (schema.Value, error) {
 
 func (s *reapplyShard) FindRequest(requestID []byte) (command.RequestRecord, bool, error) {
 	record, isFound, err := s.batch.findRequest(s.handle, requestID, xxhash.Sum64(requestID))
-	return command.RequestRecord{Fingerprint: record.fingerprint, Result: record.result}, isFound, err
+	first := command.RequestRecord{Fingerprint: record.fingerprint, Result: record.result}
+	if first.DecodeAnnotation([]byte(record.annotation)) != nil {
+		return first, false, schema.MakeRecordError(s.batch.key)
+	}
+	return first, isFound, err
 }
 
 var tombstoneKindsByEvent = [...]tombstoneKind{
@@ -186,20 +190,7 @@ func (s *reapplyShard) FindIssuingGeneration(version base.Version) base.Generati
 	return base.Generation(s.handle.countPromotionsBefore(version) + 1)
 }
 
-func (s *reapplyShard) InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error {
-	firstTerm := base.MakeRecoveryTerm(s.term.CountPromotions() * base.RecoveriesPerGeneration)
-	return s.installContents(part, firstEpoch, base.ComputeVersion(firstTerm, 0))
-}
-
-// version5Shard keeps the results of the entries with command.Reapplication.IsVersion5.
-type version5Shard struct{ *reapplyShard }
-
-func (s version5Shard) InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error {
-	return s.installContents(part, firstEpoch, 0)
-}
-
-// installContents passes firstEpoch and firstVersion to listRevertRewinds.
-func (s *reapplyShard) installContents(part *command.Reapplication, firstEpoch base.Epoch, firstVersion base.Version) error {
+func (s *reapplyShard) InstallContents(part *command.Reapplication, installation reapply.Installation) error {
 	for index := range part.Writes { // A job has validated the key in an earlier entry.
 		if _, err := s.batch.readHeader(s.handle, part.Writes[index].Key); err != nil {
 			return err
@@ -213,7 +204,8 @@ func (s *reapplyShard) installContents(part *command.Reapplication, firstEpoch b
 	if err != nil {
 		return err
 	}
-	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, firstEpoch, firstVersion); err != nil {
+	requests.entryVersion = installation.Version
+	if requests.rewinds, requests.firstRewindSlot, err = s.listRevertRewinds(part, installation); err != nil {
 		return err
 	}
 	if part.Action == command.ReapplyForce {
@@ -221,7 +213,7 @@ func (s *reapplyShard) installContents(part *command.Reapplication, firstEpoch b
 			return err
 		}
 	}
-	recorded := s.batch.describeReapplication(part)
+	recorded := s.batch.describeReapplication(part, installation)
 	return s.batch.recordTransaction(s.handle, recorded, func() error {
 		if err := s.storeContents(part, requests); err != nil || recorded == nil || !part.NeedsStoredExpiries() {
 			return err

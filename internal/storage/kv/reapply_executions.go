@@ -18,7 +18,7 @@ import (
 // This file implements reapply.ExecutionReader with the live and the pinned periods.
 
 // visitStoredSlots visits the records of requestID, oldest first.
-func (s *reapplyShard) visitStoredSlots(requestID []byte, visit func(period uint32, record *command.RequestRecord, value []byte)) error {
+func (s *reapplyShard) visitStoredSlots(requestID []byte, visit func(period uint32, record *command.RequestRecord)) error {
 	b, handle := s.batch, s.handle
 	for _, period := range handle.listStoredPeriods() {
 		for slot := uint32(0); ; slot++ {
@@ -37,7 +37,7 @@ func (s *reapplyShard) visitStoredSlots(requestID []byte, visit func(period uint
 			if err != nil {
 				return schema.MakeRecordError(b.key)
 			}
-			visit(period, &record, value)
+			visit(period, &record)
 		}
 	}
 	return nil
@@ -49,7 +49,7 @@ func (s *reapplyShard) markRewoundExecutions(executions []reapply.Execution, rec
 		return nil
 	}
 	var rewindRecords []command.RequestRecord
-	err := s.visitStoredSlots(nil, func(_ uint32, record *command.RequestRecord, _ []byte) {
+	err := s.visitStoredSlots(nil, func(_ uint32, record *command.RequestRecord) {
 		rewindRecords = append(rewindRecords, *record)
 	})
 	rewinds := command.CollectRewinds(rewindRecords)
@@ -69,14 +69,15 @@ func (s *reapplyShard) ListExecutions(
 ) (executions []reapply.Execution, hasRejection bool, _ error) {
 	var successes []command.RequestRecord
 	markerPeriod := s.findMarkerPeriod(generation)
-	err := s.visitStoredSlots(request.RequestID, func(period uint32, record *command.RequestRecord, value []byte) {
+	err := s.visitStoredSlots(request.RequestID, func(period uint32, record *command.RequestRecord) {
 		switch {
 		case record.Fingerprint != request.Fingerprint:
 		case record.Result.Status != command.StatusApplied:
 			hasRejection = hasRejection || period >= markerPeriod
 		default:
 			successes, executions = append(successes, *record), append(executions, reapply.Execution{
-				Version: record.Result.Version, IsImported: record.IsImported, IsReapplied: hasReappliedAnnotation(value),
+				Version: record.Result.Version, IsImported: record.IsImported, IsReapplied: record.GetEntryVersion() != record.Result.Version,
+				PastEpochs: record.PastEpochs,
 			})
 		}
 	})

@@ -124,7 +124,7 @@ func (s *transactionShard) trackRenumbering(intent *transaction.Intent, generati
 }
 
 // describeReappliedRequest returns the record that the home stores for an intent with reapplication. requestID is nil if it has none.
-func describeReappliedRequest(reapplication []byte, result command.Result) (requestID []byte, _ requestRecord, _ error) {
+func describeReappliedRequest(reapplication []byte, result command.Result, entryVersion base.Version) (requestID []byte, _ requestRecord, _ error) {
 	header, err := command.DecodeReapplication(reapplication)
 	if err != nil || len(header.Requests) == 0 {
 		return nil, requestRecord{}, err
@@ -134,9 +134,7 @@ func describeReappliedRequest(reapplication []byte, result command.Result) (requ
 	if !header.IsResolution() { // The old version shows that this is no retry.
 		record.result.Version = request.Result.Version
 	}
-	if !header.IsResolution() && !header.IsVersion5 {
-		record.annotation = reappliedAnnotation
-	}
+	record.annotation = encodeReappliedAnnotation(request.PastEpochs, entryVersion)
 	return request.RequestID, record, nil
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // reappliedAnnotation has no rule. It distinguishes a reapplied record in a later slot from one that a restore below
-// version.V4 has imported, and that of a reapplied multi-tag transaction from that of a retained entry.
+// version.V4 has imported. From version.V6 on, its command.RequestRecord.PastEpochs do that.
 const reappliedAnnotation = "\x00"
 
 func hasReappliedAnnotation(value []byte) bool {
@@ -18,20 +18,27 @@ func hasReappliedAnnotation(value []byte) bool {
 	return record.annotation == reappliedAnnotation
 }
 
+func encodeReappliedAnnotation(pastEpochs command.PastEpochs, entryVersion base.Version) string {
+	return string((&command.RequestRecord{PastEpochs: pastEpochs, ReappliedVersion: entryVersion}).EncodeAnnotation())
+}
+
 // reappliedRequests says where a Reapplication stores its request IDs and rewinds.
 type reappliedRequests struct {
 	// slots is parallel to Requests. Replicas below version.V4 always use slot zero.
 	slots           []uint32
-	rewinds         []command.Rewind
+	rewinds         []command.RequestRecord
 	firstRewindSlot uint32
+	// entryVersion is reapply.Installation.Version.
+	entryVersion base.Version
 }
 
 // omitStoredRequests returns a copy of part without the repetitions of a request of its transaction. Each line of an export
 // may have the same one, and a lookup reads all its slots.
 func (s *reapplyShard) omitStoredRequests(part *command.Reapplication) (*command.Reapplication, error) {
 	type execution struct {
-		requestID string
-		version   base.Version
+		requestID  string
+		version    base.Version
+		pastEpochs command.PastEpochs
 	}
 	remaining, isListed := *part, map[execution]bool{}
 	remaining.Requests = nil
@@ -41,9 +48,9 @@ func (s *reapplyShard) omitStoredRequests(part *command.Reapplication) (*command
 			return nil, err
 		}
 		isStored := slices.ContainsFunc(existing, func(other command.RequestRecord) bool {
-			return other.Epoch == s.batch.epoch && other.Result == request.Result && !other.IsImported
+			return other.Epoch == s.batch.epoch && other.Result == request.Result && other.PastEpochs == request.PastEpochs && !other.IsImported
 		})
-		if next := (execution{string(request.RequestID), request.Result.Version}); !isStored && !isListed[next] {
+		if next := (execution{string(request.RequestID), request.Result.Version, request.PastEpochs}); !isStored && !isListed[next] {
 			isListed[next], remaining.Requests = true, append(remaining.Requests, request)
 		}
 	}
@@ -69,7 +76,9 @@ func (s *reapplyShard) storeRequests(requests []command.RequestRecord, plan reap
 	s.storeRewinds(plan.rewinds, plan.firstRewindSlot)
 	for index, request := range requests {
 		record := requestRecord{fingerprint: request.Fingerprint, result: request.Result, epoch: s.batch.epoch}
-		if plan.slots[index] > 0 {
+		if request.PastEpochs != "" {
+			record.annotation = encodeReappliedAnnotation(request.PastEpochs, plan.entryVersion)
+		} else if plan.slots[index] > 0 {
 			record.annotation = reappliedAnnotation
 		}
 		slotID := makeSlotID(request.RequestID, plan.slots[index])

@@ -81,7 +81,7 @@ func (s *Image) readRequestPage(period uint32, start []byte, first base.Epoch) (
 		if err != nil || len(key) == len(prefix) {
 			return false, schema.MakeRecordError(key)
 		}
-		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize && !hasReappliedAnnotation(value)
+		isInLaterSlot := len(record.RequestID) > 0 && len(key)-len(prefix) == paddedSlotIDSize && record.PastEpochs == "" && !hasReappliedAnnotation(value)
 		page = append(page, StoredRequest{Period: period, RequestRecord: record, IsInLaterSlot: isInLaterSlot})
 		return true, nil
 	})

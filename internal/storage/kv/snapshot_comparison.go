@@ -103,7 +103,11 @@ func (s *Image) makeRewindFilter(end base.Epoch) (func(change) bool, error) {
 	})
 	return func(c change) bool {
 		return c.epoch <= forgottenThrough || slices.ContainsFunc(operations, func(rewind *command.Rewind) bool {
-			return bytes.HasPrefix(c.key, rewind.Prefix) && c.epoch >= rewind.End && (!rewind.IsFinished || c.epoch <= rewind.Epoch)
+			first := rewind.End
+			if rewind.Generation != 0 { // It has returned within one epoch.
+				first = rewind.Epoch
+			}
+			return bytes.HasPrefix(c.key, rewind.Prefix) && c.epoch >= first && (!rewind.IsFinished || c.epoch <= rewind.Epoch)
 		})
 	}, err
 }

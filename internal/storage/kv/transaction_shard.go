@@ -105,7 +105,7 @@ func listPossibleWrites(homeWrites []command.Write, rewinds []command.RequestRec
 func (s *transactionShard) StoreResult(request *intents.Request, result command.Result, epoch base.Epoch) error {
 	b, record := s.batch, requestRecord{fingerprint: request.Fingerprint, result: result}
 	if len(request.Reapplication) > 0 {
-		requestID, reapplied, err := describeReappliedRequest(request.Reapplication, result)
+		requestID, reapplied, err := describeReappliedRequest(request.Reapplication, result, s.version)
 		if requestID == nil {
 			return err
 		}

@@ -218,6 +218,10 @@ func (t *Transaction) listParts() (command.Result, error) {
 	case isOpen && header.WithheldStatus == command.StatusRequestIDReused:
 	case isOpen && header.WithheldStatus == command.StatusPresenceUnknown && t.item.WriteCount <= header.CountWrites():
 	case decided.Status != 0:
+		if isOpen && t.item.Generation > header.Generation { // Like any other conflict of both exports, it takes its order from the earlier one.
+			t.item.Epoch, t.item.Rank = header.Epoch, header.Rank
+			t.shard.StoreWorkRecord(MakeItemKey(t.item.ID), t.item.EncodeValue())
+		}
 		return decided, nil
 	case isOpen && header.WithheldStatus == command.StatusPartsMissing && t.item.WriteCount >= header.CountWrites():
 		return t.describeItem(true), nil
@@ -279,8 +283,8 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 		if t.header.Part.IsHome() {
 			t.records.storeKeyRecord(AppendID(nil, t.header.GetID()), string(markExecuted), Record{Transaction: t.context.Version, IsPermanent: true})
 		}
-		for index := 0; index < len(part.Requests) && t.header.Generation > 1; index++ { // It may be the retry of a transaction of the earlier export.
-			t.shard.StoreRetry(t.header.Generation, &part.Requests[index])
+		for index := range part.Requests {
+			t.recordPossibleRetry(&part.Requests[index])
 		}
 		for index := range part.Writes {
 			t.storeMarks(&part.Writes[index])

@@ -16,6 +16,7 @@ type Execution struct {
 	// IsImported is set if a restore has stored the record. IsReapplied is set at least if an export has executed it as a
 	// multi-tag transaction, under these rules. Version is then that of the old site.
 	IsImported, IsReapplied bool
+	PastEpochs              command.PastEpochs
 }
 
 // VersionRange includes both bounds. The zero value is empty, and so is a range whose First exceeds its Last.
@@ -138,6 +139,9 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 		start = part.Requests[0].Result.Version
 	}
 	isUnknownToOldSite := start != 0 && execution.Version > start || t.isDiverged(execution.Version) && !execution.IsImported
+	if hasRequestRecord && execution.PastEpochs.Precedes(part.Requests[0].PastEpochs, header.Generation) {
+		return presenceAbsent // It has returned with a new version.
+	}
 	// A run whose decision a salvage has dropped may have installed the transaction.
 	isInstalled := header.IsResolution() && execution.Version == start && !execution.IsImported
 	isWhole := hasRequestRecord && (!header.IsMultiTag() || execution.IsReapplied || t.shard.FindIssuingGeneration(execution.Version) > header.Generation)

@@ -52,6 +52,17 @@ type Context struct {
 	HasExpiredRequests, HasExpiringKeys bool
 }
 
+// Installation has the inputs of Shard.InstallContents besides the part.
+type Installation struct {
+	// Header is nil under the rules of version.V5, which set only FirstEpoch.
+	Header *command.Reapplication
+	// FirstEpoch is Progress.FirstEpoch, and Version is Context.Version.
+	FirstEpoch base.Epoch
+	Version    base.Version
+	// Overwrites, unless it is nil, is a further Rewind to store.
+	Overwrites *command.Rewind
+}
+
 // Shard is the storage of one shard, while it applies one entry.
 type Shard interface {
 	RecordStore
@@ -61,7 +72,7 @@ type Shard interface {
 	ReadVersion(key []byte) (base.Version, error)
 	// ReadValue returns the zero value for an absent key. The body is valid until the next call of any method.
 	ReadValue(key []byte) (schema.Value, error)
-	// FindRequest returns the first result and the fingerprint of a remembered request ID.
+	// FindRequest returns the first record of a remembered request ID.
 	FindRequest(requestID []byte) (first command.RequestRecord, isFound bool, err error)
 	// FindRetries searches the generations after generation.
 	FindRetries(generation base.Generation, request *command.RequestRecord) (Retries, error)
@@ -75,9 +86,9 @@ type Shard interface {
 	FindRestoredWrite(rules *command.ReapplicationRules, writes []command.ExportedWrite) (int, error)
 	// FindIssuingGeneration returns the generation that issued version.
 	FindIssuingGeneration(version base.Version) base.Generation
-	// InstallContents performs the writes of part, and stores its request IDs. firstEpoch is Progress.FirstEpoch. With
+	// InstallContents performs the writes of part, and stores its request IDs and the rewinds of its reverts. With
 	// command.ReapplyForce, a delete causes KeyDeleted. After an error it has changed nothing.
-	InstallContents(part *command.Reapplication, firstEpoch base.Epoch) error
+	InstallContents(part *command.Reapplication, installation Installation) error
 	// ExpireKey removes key as its expiry would, but causes no KeyDeleted.
 	ExpireKey(key []byte) error
 	// IsLocked reports whether an intent prevents InstallContents, or can still change the outcome of an addition of part.

@@ -25,13 +25,15 @@ type Verdict struct {
 	// needsRenumbering carries that field of a Transaction between the steps of a job.
 	needsRenumbering bool
 	// contents describes the validated parts for a WorkItem.
-	contents Contents
+	contents       Contents
+	resolvedRewind resolvedRewind
 }
 
 // Encode returns the input of DecodeVerdict.
 func (v *Verdict) Encode() []byte {
 	buffer := codec.AppendUvarint([]byte{byte(v.conflict.status), byte(v.ruleIndex)}, v.conflict.writeIndex)
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUvarint(buffer, v.writeCount), v.needsRenumbering), v.hasRepeatedWrite)
+	buffer = v.resolvedRewind.appendTo(buffer)
 	return v.contents.AppendTo(codec.AppendBool(codec.AppendBool(codec.AppendBool(buffer, v.hasNewWrite), v.hasRewindWrite), v.isPresent))
 }
 
@@ -43,7 +45,8 @@ func DecodeVerdict(data []byte) (v Verdict, _ error) {
 	reader := codec.MakeReader(data)
 	v.conflict.status, v.ruleIndex = command.Status(reader.ReadUint8()), int(reader.ReadUint8())
 	v.conflict.writeIndex, v.writeCount, v.needsRenumbering = int(reader.ReadUvarint()), int(reader.ReadUvarint()), reader.ReadBool()
-	v.hasRepeatedWrite, v.hasNewWrite, v.hasRewindWrite = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	v.hasRepeatedWrite, v.resolvedRewind = reader.ReadBool(), readResolvedRewind(&reader)
+	v.hasNewWrite, v.hasRewindWrite = reader.ReadBool(), reader.ReadBool()
 	v.isPresent, v.contents = reader.ReadBool(), ReadContents(&reader)
 	return v, reader.Finish()
 }
@@ -163,6 +166,7 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 	if err := t.loadHistory(part); err != nil {
 		return command.Result{}, false, err
 	}
+	t.Verdict.resolvedRewind.addEnds(t.header, part)
 	if t.header.IsResolution() {
 		return t.validateResolution(part)
 	}
@@ -393,7 +397,7 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		if err != nil {
 			return err
 		}
-		if err := t.shard.InstallContents(installed, t.getFirstEpoch()); err != nil {
+		if err := t.shard.InstallContents(installed, t.describeInstallation(part)); err != nil {
 			return err
 		}
 		renumberKeys()
@@ -419,8 +423,12 @@ func (t *Transaction) planRenumbering(part, installed *command.Reapplication) (f
 	return t.records.planRenumbering(t.shard, writes, t.context.Version, t.header)
 }
 
+func (t *Transaction) describeInstallation(part *command.Reapplication) Installation {
+	return Installation{Header: t.header, FirstEpoch: t.getFirstEpoch(), Version: t.context.Version, Overwrites: t.describeOverwrites(part)}
+}
+
 func (t *Transaction) getFirstEpoch() base.Epoch {
-	if t.progress.Position == 0 {
+	if t.progress == nil || t.progress.Position == 0 {
 		return t.context.Epoch
 	}
 	return t.progress.FirstEpoch

@@ -108,10 +108,18 @@ func (t *Transaction) recordInstallation(part *command.Reapplication) {
 	if id.Generation < generation {
 		t.selectRecords(generation-1).storeMark(AppendID(nil, id), markInstalled, t.header.Version)
 	}
-	for index := 0; index < len(part.Requests) && generation > 1; index++ {
-		if request := &part.Requests[index]; request.Result.Counters != "" { // It may be the retry of a transaction of the earlier export.
-			t.shard.StoreRetry(generation, request)
+	for index := range part.Requests {
+		if request := &part.Requests[index]; request.Result.Counters != "" {
+			t.recordPossibleRetry(request)
 		}
+	}
+}
+
+// recordPossibleRetry stores request if it may be the retry of a transaction of the earlier export. One that is from that export
+// itself is not, and that can have a second execution of it after a revert.
+func (t *Transaction) recordPossibleRetry(request *command.RequestRecord) {
+	if first := request.PastEpochs.GetFirstGeneration(); t.header.Generation > 1 && (first == 0 || first >= t.header.Generation) {
+		t.shard.StoreRetry(t.header.Generation, request)
 	}
 }
 

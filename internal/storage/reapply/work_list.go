@@ -293,7 +293,7 @@ func (t *Transaction) installResolution(part *command.Reapplication, isLast bool
 		return nil
 	}
 	if !t.Verdict.isPresent {
-		if err := t.shard.InstallContents(t.rebasePart(part), 0); err != nil {
+		if err := t.shard.InstallContents(t.rebasePart(part), t.describeInstallation(part)); err != nil {
 			return err
 		}
 	}

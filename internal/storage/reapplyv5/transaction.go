@@ -386,7 +386,7 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		if err != nil {
 			return err
 		}
-		if err := t.shard.InstallContents(installed, t.getFirstEpoch()); err != nil {
+		if err := t.shard.InstallContents(installed, reapply.Installation{FirstEpoch: t.getFirstEpoch()}); err != nil {
 			return err
 		}
 		renumberKeys()

@@ -137,7 +137,7 @@ func (t *Transaction) installResolution(part *command.Reapplication, isLast bool
 		return nil
 	}
 	if !t.Verdict.isPresent {
-		if err := t.shard.InstallContents(t.rebasePart(part), 0); err != nil {
+		if err := t.shard.InstallContents(t.rebasePart(part), reapply.Installation{}); err != nil {
 			return err
 		}
 	}

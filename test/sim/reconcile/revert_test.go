@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -253,7 +251,7 @@ func TestRetryAfterReappliedRevertExecutesOnlyIfReverted(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSecondReappliedRevertRefusesEarlierRetries(t *testing.T) {
+func TestRetryExecutesAfterSecondReappliedRevert(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		simtest.CutLinkUntilAsync(s.Cluster)
 		var reverted *sim.Operation
@@ -266,8 +264,8 @@ func TestKnownIssueSecondReappliedRevertRefusesEarlierRetries(t *testing.T) {
 		file, _ := s.ExportDisks(s.GetSiteNodes(simtest.East)...)
 		require.Empty(t, s.ApplyExport(file))
 		s.ResumeWrites()
-		status := s.RetryTransaction(reverted).Status
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplied, status) })
+		require.Equal(t, command.StatusApplied, s.RetryTransaction(reverted).Status)
+		require.NotEmpty(t, readValue(s, "second0"))
 	})
 }
 

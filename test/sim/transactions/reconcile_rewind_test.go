@@ -5,22 +5,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
-	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/staging"
-	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
@@ -50,6 +45,11 @@ func (d *disaster) commitRewind(prefix string, target revertTarget) {
 
 // decideRewind is commitRewind for one key in each shard. It returns before the installation.
 func (d *disaster) decideRewind(prefix string, target revertTarget, getKey func(base.ShardID) []byte) command.JobID {
+	return d.decideRewindOfKeys(prefix, target, func(shard base.ShardID) [][]byte { return [][]byte{getKey(shard)} })
+}
+
+// decideRewindOfKeys is decideRewind for any number of keys in each shard.
+func (d *disaster) decideRewindOfKeys(prefix string, target revertTarget, listKeys func(base.ShardID) [][]byte) command.JobID {
 	writers := make([]command.JobWriter, d.Options.ShardCount)
 	descriptor := command.RewindDescriptor{Target: target.epoch, ShardCount: len(writers)}.Encode()
 	id := command.JobID(d.GetTime())
@@ -62,9 +62,11 @@ func (d *disaster) decideRewind(prefix string, target revertTarget, getKey func(
 	decision.Version = d.submitJobCommand(0, &command.JobCommand{Operation: command.JobBegin, ID: decision.ID, Kind: command.JobDecision}).Version
 	for shard := range base.ShardID(len(writers)) {
 		part := command.RewindPart{ComparedEpoch: compared, Rewinds: []command.Rewind{{Prefix: []byte(prefix), First: target.epoch, End: compared, IsFinished: true}}}
-		if item, value := d.readKey(shard, getKey(shard)), target.values[string(getKey(shard))]; string(item.Value) != value {
-			write := command.Write{Key: getKey(shard), Value: []byte(value), Delete: value == ""}
-			part.Writes = []command.RewindWrite{{Write: write, ReplacedVersion: item.Version}}
+		for _, key := range listKeys(shard) {
+			if item, value := d.readKey(shard, key), target.values[string(key)]; string(item.Value) != value {
+				write := command.Write{Key: key, Value: []byte(value), Delete: value == ""}
+				part.Writes = append(part.Writes, command.RewindWrite{Write: write, ReplacedVersion: item.Version})
+			}
 		}
 		d.submitJobCommand(shard, writers[shard].MakeStage(command.AppendRewindPart(nil, &part), false))
 		require.Equal(d.t, command.StatusJobPrepared, d.submitJobCommand(shard, writers[shard].MakePrepare(decision)).Status)
@@ -83,22 +85,24 @@ func (d *disaster) waitForRewind(id command.JobID) {
 
 // runDroppedRewindTest drops the rewind of two retained transfers, which leave the balances 90, 105 and 105.
 func runDroppedRewindTest(t *testing.T, isRestore bool, options promotion.PromoteOptions, script func(d *disaster)) {
+	runForEachRewindLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		target := d.createRevertTarget()
+		if isRestore {
+			target.epoch = 0
+		}
+		d.commitTransfer(0, 1, 10)
+		d.commitTransfer(1, 2, 5)
+		d.RunFor(3 * time.Second)
+		loseTransactions(d, options, func() { d.commitRewind("", target) })
+		d.requireBalances(90, 105, 105)
+		script(d)
+	})
+}
+
+func runForEachRewindLoss(t *testing.T, script func(d *disaster, loseTransactions transactionLoss)) {
 	t.Parallel()
-	for name, loseTransactions := range map[string]transactionLoss{"dropped": dropTransactions, "removed": removeRewind, "without entries": dropRewindEntries} {
-		t.Run(name, func(t *testing.T) {
-			runDisaster(t, func(d *disaster) {
-				target := d.createRevertTarget()
-				if isRestore {
-					target.epoch = 0
-				}
-				d.commitTransfer(0, 1, 10)
-				d.commitTransfer(1, 2, 5)
-				d.RunFor(3 * time.Second)
-				loseTransactions(d, options, func() { d.commitRewind("", target) })
-				d.requireBalances(90, 105, 105)
-				script(d)
-			})
-		})
+	for name, loss := range map[string]transactionLoss{"dropped": dropTransactions, "removed": removeRewind, "without entries": dropRewindEntries} {
+		t.Run(name, func(t *testing.T) { runDisaster(t, func(d *disaster) { script(d, loss) }) })
 	}
 }
 
@@ -268,58 +272,16 @@ func TestTransfersAroundDroppedRevertsKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// Shard 0 has lost its entries and its history, so its export has both reverts in one transaction, which returns with the first.
-func TestKnownIssueApplyShowsPartOfSecondMergedRevert(t *testing.T) {
-	t.Parallel()
-	options := simtest.MakeForgetfulOptions()
-	options.Seed, options.NodeCount, options.ShardCount = *simtest.FirstSeed, 6, 6
-	simtest.RunScenario(t, options, func(c *sim.Cluster) {
-		d := &disaster{fixture: &fixture{Cluster: c, t: t}, exports: simtest.NewReconciledShard(t, c)}
-		simtest.CutLinkUntilAsync(c)
-		c.RunFor(20 * time.Second)
-		hosts := c.SelectProcesses(func(p *sim.Process) bool { return p.GetGroup(0) != nil })
-		d.other = d.findShard(func(leader, _ *sim.Process) bool { return !slices.Contains(hosts, leader) })
-		var targets []revertTarget
-		for balance := range int64(3) {
-			d.commitWrites(d.makePut(0, balance))
-			d.commitWrites(d.makePut(d.other, balance))
-			targets = append(targets, d.createRevertTarget())
-		}
-		d.commitRewind("", targets[1])
-		d.commitRewind("", targets[0])
-		for range 100 {
-			d.commitWrites(d.makeNote(0, "note", strings.Repeat("x", 1000)))
-		}
-		for _, level := range []space.Level{space.LevelFull, space.LevelNormal} {
-			for _, p := range hosts {
-				p.DiskUsage.Level = level
-			}
-			c.RunFor(30 * time.Second)
-		}
-		d.promoteAndExport(simtest.HeldPromotion)
-
-		var states [][2]string
-		d.exports.BeforeStep = func(*failoverpb.Request) bool {
-			merged, isMergedReadable := d.readLeaderBalance(0)
-			if separate, isReadable := d.readLeaderBalance(d.other); isMergedReadable && isReadable {
-				states = slices.Compact(append(states, [2]string{merged, separate}))
-			}
-			return false
-		}
-		summary, err := d.exports.TryApply(d.getExports(), false)
-		require.NoError(t, err)
-		require.Empty(t, summary.Conflicts)
-		require.Equal(t, []string{"0", "0"}, []string{d.readNote(0, "balance"), d.readNote(d.other, "balance")})
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, states, [2]string{"0", "1"}) })
-	})
-}
-
 // readLeaderBalance returns what a get would, without advancing the time.
 func (d *disaster) readLeaderBalance(shard base.ShardID) (balance string, isReadable bool) {
+	return d.readLeaderValue(shard, d.getAccount(shard))
+}
+
+func (d *disaster) readLeaderValue(shard base.ShardID, key []byte) (value string, isReadable bool) {
 	leader := d.FindLeader(shard)
 	if leader == nil {
 		return "", false
 	}
-	page, err := leader.GetNode().GetStore().Query(shard, &command.Query{Kind: command.QueryGet, Key: d.getAccount(shard)})
+	page, err := leader.GetNode().GetStore().Query(shard, &command.Query{Kind: command.QueryGet, Key: key})
 	return string(append(page.Items, command.Item{})[0].Value), err == nil
 }
