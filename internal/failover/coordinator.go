@@ -46,6 +46,8 @@ type Coordinator struct {
 	// Operator is the name for the report and the audit log.
 	Operator    string
 	GetWallTime func() time.Time
+	// Sleep returns after duration on a monotonic clock, or fails if the procedure is canceled.
+	Sleep func(duration time.Duration) error
 	// ConfirmNoPromotion is the cluster's name, to state that the site to be fenced has not been promoted.
 	ConfirmNoPromotion string
 	// ProbeTimeout is the silence after which a node counts as absent.

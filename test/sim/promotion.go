@@ -105,6 +105,10 @@ func (c *Cluster) GetWallTime() time.Time { return StartTime.Add(c.now) }
 // be nil; see RecoveryCaller.
 func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *failover.Coordinator {
 	coordinator := &failover.Coordinator{Caller: &RecoveryCaller{Cluster: c, BeforeStep: beforeStep}, Operator: "simulation", GetWallTime: c.GetWallTime}
+	coordinator.Sleep = func(duration time.Duration) error {
+		c.RunFor(duration)
+		return nil
+	}
 	coordinator.CallArbiter, coordinator.ConfirmNoPromotion = c.Arbiter.awaitReply, ClusterName
 	for _, p := range c.GetNodes() {
 		coordinator.Seeds = append(coordinator.Seeds, p.Spec)

@@ -46,6 +46,8 @@ type Leadership struct {
 	// timedRounds has the last round of each controller that is sampled in roundTrips, which is indexed by site.
 	timedRounds map[base.NodeID]uint64
 	roundTrips  [base.SiteCount]mode.LatencyWindow
+	// confirmedAt has the start of each of those rounds.
+	confirmedAt map[base.NodeID]env.Instant
 }
 
 func newLeadership(r *Replica) *Leadership {
@@ -53,7 +55,7 @@ func newLeadership(r *Replica) *Leadership {
 		replica: r, group: r.group, state: r.state, term: r.group.GetTerm(), quorumAt: r.now,
 		progressAt: r.now, mtuPassedAt: [base.SiteCount]env.Instant{r.now, r.now},
 		grantor:     mode.NewGrantor(r.options.Self.ID, r.rounds.lastGrant, makeQuorumRule(r.group.GetConfig())),
-		timedRounds: map[base.NodeID]uint64{},
+		timedRounds: map[base.NodeID]uint64{}, confirmedAt: map[base.NodeID]env.Instant{},
 	}
 }
 
@@ -100,6 +102,14 @@ func (l *Leadership) TakeGrants() []mode.Grant {
 	return l.grantor.TakeGrants(makeQuorumRule(l.group.GetConfig()))
 }
 
+// IsConfirmedAfter reports whether a majority has acknowledged a round that started after instant. No later leader had been elected by then.
+func (l *Leadership) IsConfirmedAfter(instant env.Instant) bool {
+	return makeQuorumRule(l.group.GetConfig())(func(id base.NodeID) bool {
+		confirmedAt, isConfirmed := l.confirmedAt[id]
+		return id == l.replica.options.Self.ID || isConfirmed && confirmedAt > instant
+	})
+}
+
 // GetNodeEvidence returns what storage nodes have shown to this process, before and during the term.
 func (l *Leadership) GetNodeEvidence() NodeEvidence { return l.replica.nodeEvidence }
 
@@ -143,7 +153,7 @@ func (l *Leadership) receiveAcknowledgment(other *peer, lastGrant env.Instant) {
 	}
 	l.grantor.Acknowledge(id, round, lastGrant)
 	if round > l.timedRounds[id] && l.grantor.GetRound()-round < roundHistoryCount {
-		l.timedRounds[id] = round
+		l.timedRounds[id], l.confirmedAt[id] = round, l.roundStarts[round%roundHistoryCount]
 		l.roundTrips[other.node.Site].AddSample(l.replica.now.Sub(l.roundStarts[round%roundHistoryCount]))
 	}
 }

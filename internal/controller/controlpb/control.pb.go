@@ -269,7 +269,9 @@ type Report struct {
 	// The MembershipRecord.settings_version that the node has stored in its generation, also after a restart.
 	StoredSettingsVersion uint64 `protobuf:"varint,260,opt,name=stored_settings_version,json=storedSettingsVersion,proto3" json:"stored_settings_version,omitempty"`
 	// All that the process knows. Only one report in timing.RevocationReportInterval has them.
-	RevokedNames  []string `protobuf:"bytes,261,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	RevokedNames []string `protobuf:"bytes,261,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// The node's monotonic clock, which requests a ServingLease. Zero before cluster version 6.
+	SentInstant   int64 `protobuf:"varint,270,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,68 @@ func (x *Report) GetRevokedNames() []string {
 	return nil
 }
 
+func (x *Report) GetSentInstant() int64 {
+	if x != nil {
+		return x.SentInstant
+	}
+	return 0
+}
+
+// ServingLease lets the leaders of a storage node serve for timing.ServingLeaseDuration.
+type ServingLease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Report.sent_instant from which it counts.
+	ReportInstant int64 `protobuf:"varint,1,opt,name=report_instant,json=reportInstant,proto3" json:"report_instant,omitempty"`
+	// The number of storage nodes, including the recipient, that can renew the lease without a controller leader.
+	QuorumSize    uint32 `protobuf:"varint,2,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServingLease) Reset() {
+	*x = ServingLease{}
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServingLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServingLease) ProtoMessage() {}
+
+func (x *ServingLease) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServingLease.ProtoReflect.Descriptor instead.
+func (*ServingLease) Descriptor() ([]byte, []int) {
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ServingLease) GetReportInstant() int64 {
+	if x != nil {
+		return x.ReportInstant
+	}
+	return 0
+}
+
+func (x *ServingLease) GetQuorumSize() uint32 {
+	if x != nil {
+		return x.QuorumSize
+	}
+	return 0
+}
+
 // DirectiveReceipt shows that a report was made after a directive, however long the network has delayed it.
 type DirectiveReceipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +589,7 @@ type DirectiveReceipt struct {
 
 func (x *DirectiveReceipt) Reset() {
 	*x = DirectiveReceipt{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +601,7 @@ func (x *DirectiveReceipt) String() string {
 func (*DirectiveReceipt) ProtoMessage() {}
 
 func (x *DirectiveReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[2]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +614,7 @@ func (x *DirectiveReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectiveReceipt.ProtoReflect.Descriptor instead.
 func (*DirectiveReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DirectiveReceipt) GetTerm() uint64 {
@@ -581,7 +645,7 @@ type ProcessConfiguration struct {
 
 func (x *ProcessConfiguration) Reset() {
 	*x = ProcessConfiguration{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +657,7 @@ func (x *ProcessConfiguration) String() string {
 func (*ProcessConfiguration) ProtoMessage() {}
 
 func (x *ProcessConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[3]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +670,7 @@ func (x *ProcessConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessConfiguration.ProtoReflect.Descriptor instead.
 func (*ProcessConfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProcessConfiguration) GetMinClusterVersion() uint32 {
@@ -688,7 +752,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +764,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[4]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +777,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Load) GetReplicaCount() uint32 {
@@ -979,7 +1043,7 @@ type DiskSpace struct {
 
 func (x *DiskSpace) Reset() {
 	*x = DiskSpace{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1055,7 @@ func (x *DiskSpace) String() string {
 func (*DiskSpace) ProtoMessage() {}
 
 func (x *DiskSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[5]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1068,7 @@ func (x *DiskSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskSpace.ProtoReflect.Descriptor instead.
 func (*DiskSpace) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DiskSpace) GetStoredBytes() int64 {
@@ -1031,7 +1095,7 @@ type LatencyBucket struct {
 
 func (x *LatencyBucket) Reset() {
 	*x = LatencyBucket{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1107,7 @@ func (x *LatencyBucket) String() string {
 func (*LatencyBucket) ProtoMessage() {}
 
 func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[6]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1120,7 @@ func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
 func (*LatencyBucket) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LatencyBucket) GetMicroseconds() int64 {
@@ -1085,7 +1149,7 @@ type ShardConditions struct {
 
 func (x *ShardConditions) Reset() {
 	*x = ShardConditions{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1161,7 @@ func (x *ShardConditions) String() string {
 func (*ShardConditions) ProtoMessage() {}
 
 func (x *ShardConditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[7]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1174,7 @@ func (x *ShardConditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardConditions.ProtoReflect.Descriptor instead.
 func (*ShardConditions) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardConditions) GetVersion() uint64 {
@@ -1137,7 +1201,7 @@ type ConditionGroup struct {
 
 func (x *ConditionGroup) Reset() {
 	*x = ConditionGroup{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1213,7 @@ func (x *ConditionGroup) String() string {
 func (*ConditionGroup) ProtoMessage() {}
 
 func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[8]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1226,7 @@ func (x *ConditionGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionGroup.ProtoReflect.Descriptor instead.
 func (*ConditionGroup) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConditionGroup) GetCondition() v1.ShardCondition {
@@ -1192,7 +1256,7 @@ type PeerSummary struct {
 
 func (x *PeerSummary) Reset() {
 	*x = PeerSummary{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1268,7 @@ func (x *PeerSummary) String() string {
 func (*PeerSummary) ProtoMessage() {}
 
 func (x *PeerSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[9]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1281,7 @@ func (x *PeerSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSummary.ProtoReflect.Descriptor instead.
 func (*PeerSummary) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerSummary) GetCount() uint32 {
@@ -1306,14 +1370,16 @@ type Directive struct {
 	// The node set of the other site, if both sites have had one in this generation and the recipient's site still has.
 	OtherSiteSet *NodeSet `protobuf:"bytes,180,opt,name=other_site_set,json=otherSiteSet,proto3" json:"other_site_set,omitempty"`
 	// The leader's monotonic clock.
-	SentInstant   int64 `protobuf:"varint,190,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
+	SentInstant int64 `protobuf:"varint,190,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
+	// Only in the answer to a report of an admitted process.
+	ServingLease  *ServingLease `protobuf:"bytes,270,opt,name=serving_lease,json=servingLease,proto3" json:"serving_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1391,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[10]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1404,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Directive) GetTerm() uint64 {
@@ -1572,6 +1638,13 @@ func (x *Directive) GetSentInstant() int64 {
 	return 0
 }
 
+func (x *Directive) GetServingLease() *ServingLease {
+	if x != nil {
+		return x.ServingLease
+	}
+	return nil
+}
+
 // ControllerEvidence answers a Report at a controller that does not lead. Only a forced recovery uses it. The
 // frame header carries the last active state ID that the controller has applied.
 type ControllerEvidence struct {
@@ -1589,7 +1662,7 @@ type ControllerEvidence struct {
 
 func (x *ControllerEvidence) Reset() {
 	*x = ControllerEvidence{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1674,7 @@ func (x *ControllerEvidence) String() string {
 func (*ControllerEvidence) ProtoMessage() {}
 
 func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[11]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1687,7 @@ func (x *ControllerEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerEvidence.ProtoReflect.Descriptor instead.
 func (*ControllerEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerEvidence) GetWitness() *Witness {
@@ -1656,7 +1729,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1741,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[12]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1754,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Admission) GetStoreSerial() uint32 {
@@ -1720,7 +1793,7 @@ type TopologyUpdate struct {
 
 func (x *TopologyUpdate) Reset() {
 	*x = TopologyUpdate{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1805,7 @@ func (x *TopologyUpdate) String() string {
 func (*TopologyUpdate) ProtoMessage() {}
 
 func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[13]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1818,7 @@ func (x *TopologyUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyUpdate.ProtoReflect.Descriptor instead.
 func (*TopologyUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TopologyUpdate) GetBaseVersion() uint64 {
@@ -1833,7 +1906,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1918,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[14]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1931,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Promotion) GetTopology() *TopologyUpdate {
@@ -1906,7 +1979,7 @@ type AdminRequest struct {
 
 func (x *AdminRequest) Reset() {
 	*x = AdminRequest{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1991,7 @@ func (x *AdminRequest) String() string {
 func (*AdminRequest) ProtoMessage() {}
 
 func (x *AdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[15]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2004,7 @@ func (x *AdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminRequest.ProtoReflect.Descriptor instead.
 func (*AdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminRequest) GetId() uint64 {
@@ -1994,7 +2067,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2079,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[16]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2092,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetId() uint64 {
@@ -2119,7 +2192,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2204,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[17]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2217,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerMessage) GetDiskId() uint64 {
@@ -2369,7 +2442,7 @@ type AgentRecord struct {
 
 func (x *AgentRecord) Reset() {
 	*x = AgentRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2454,7 @@ func (x *AgentRecord) String() string {
 func (*AgentRecord) ProtoMessage() {}
 
 func (x *AgentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[18]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2467,7 @@ func (x *AgentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRecord.ProtoReflect.Descriptor instead.
 func (*AgentRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AgentRecord) GetGeneration() uint32 {
@@ -2496,7 +2569,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2581,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[19]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2594,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MembershipRecord) GetClusterId() uint64 {
@@ -2571,7 +2644,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2656,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[20]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2669,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogEnd) GetGeneration() uint32 {
@@ -2634,7 +2707,7 @@ type StateQuery struct {
 
 func (x *StateQuery) Reset() {
 	*x = StateQuery{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2719,7 @@ func (x *StateQuery) String() string {
 func (*StateQuery) ProtoMessage() {}
 
 func (x *StateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[21]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2732,7 @@ func (x *StateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateQuery.ProtoReflect.Descriptor instead.
 func (*StateQuery) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StateQuery) GetId() uint64 {
@@ -2694,14 +2767,16 @@ type StateAnswer struct {
 	HasLayouts bool          `protobuf:"varint,8,opt,name=has_layouts,json=hasLayouts,proto3" json:"has_layouts,omitempty"`
 	Details    *StateDetails `protobuf:"bytes,9,opt,name=details,proto3" json:"details,omitempty"`
 	// Those of the settings of a storage node.
-	RevokedNames  []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevokedNames []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// The remaining duration of the last ServingLease that a controller leader has granted to the sender, or zero.
+	ServingLeaseNs int64 `protobuf:"varint,11,opt,name=serving_lease_ns,json=servingLeaseNs,proto3" json:"serving_lease_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StateAnswer) Reset() {
 	*x = StateAnswer{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2788,7 @@ func (x *StateAnswer) String() string {
 func (*StateAnswer) ProtoMessage() {}
 
 func (x *StateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[22]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2801,7 @@ func (x *StateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateAnswer.ProtoReflect.Descriptor instead.
 func (*StateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StateAnswer) GetId() uint64 {
@@ -2799,6 +2874,13 @@ func (x *StateAnswer) GetRevokedNames() []string {
 	return nil
 }
 
+func (x *StateAnswer) GetServingLeaseNs() int64 {
+	if x != nil {
+		return x.ServingLeaseNs
+	}
+	return 0
+}
+
 type StateDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node table and the settings. Its topology has layouts if the sender knows any, and layouts_version is theirs.
@@ -2819,7 +2901,7 @@ type StateDetails struct {
 
 func (x *StateDetails) Reset() {
 	*x = StateDetails{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2913,7 @@ func (x *StateDetails) String() string {
 func (*StateDetails) ProtoMessage() {}
 
 func (x *StateDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[23]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2926,7 @@ func (x *StateDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDetails.ProtoReflect.Descriptor instead.
 func (*StateDetails) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{23}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StateDetails) GetMembership() *MembershipRecord {
@@ -2913,7 +2995,7 @@ type PathProbe struct {
 
 func (x *PathProbe) Reset() {
 	*x = PathProbe{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3007,7 @@ func (x *PathProbe) String() string {
 func (*PathProbe) ProtoMessage() {}
 
 func (x *PathProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[24]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3020,7 @@ func (x *PathProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathProbe.ProtoReflect.Descriptor instead.
 func (*PathProbe) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{24}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PathProbe) GetIsResponse() bool {
@@ -2965,7 +3047,7 @@ type PathCheckResult struct {
 
 func (x *PathCheckResult) Reset() {
 	*x = PathCheckResult{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3059,7 @@ func (x *PathCheckResult) String() string {
 func (*PathCheckResult) ProtoMessage() {}
 
 func (x *PathCheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[25]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3072,7 @@ func (x *PathCheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathCheckResult.ProtoReflect.Descriptor instead.
 func (*PathCheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{25}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PathCheckResult) GetUnansweredNodes() []uint32 {
@@ -3010,7 +3092,7 @@ type DeferredEvents struct {
 
 func (x *DeferredEvents) Reset() {
 	*x = DeferredEvents{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3104,7 @@ func (x *DeferredEvents) String() string {
 func (*DeferredEvents) ProtoMessage() {}
 
 func (x *DeferredEvents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[26]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3117,7 @@ func (x *DeferredEvents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredEvents.ProtoReflect.Descriptor instead.
 func (*DeferredEvents) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{26}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeferredEvents) GetEvents() []*DeferredEvent {
@@ -3056,7 +3138,7 @@ type DeferredEvent struct {
 
 func (x *DeferredEvent) Reset() {
 	*x = DeferredEvent{}
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3150,7 @@ func (x *DeferredEvent) String() string {
 func (*DeferredEvent) ProtoMessage() {}
 
 func (x *DeferredEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_controller_controlpb_control_proto_msgTypes[27]
+	mi := &file_internal_controller_controlpb_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3163,7 @@ func (x *DeferredEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredEvent.ProtoReflect.Descriptor instead.
 func (*DeferredEvent) Descriptor() ([]byte, []int) {
-	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{27}
+	return file_internal_controller_controlpb_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeferredEvent) GetActor() string {
@@ -3124,7 +3206,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"path_probe\x18\x1e \x01(\v2\x19.twinkv.control.PathProbeR\tpathProbe\x12K\n" +
 	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\x12#\n" +
-	"\rrevoked_names\x18( \x03(\tR\frevokedNames\"\x83\n" +
+	"\rrevoked_names\x18( \x03(\tR\frevokedNames\"\xa7\n" +
 	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
@@ -3162,7 +3244,12 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x06losses\x18\xe8\x01 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12+\n" +
 	"\x11other_set_version\x18\xe9\x01 \x01(\x04R\x0fotherSetVersion\x127\n" +
 	"\x17stored_settings_version\x18\x84\x02 \x01(\x04R\x15storedSettingsVersion\x12$\n" +
-	"\rrevoked_names\x18\x85\x02 \x03(\tR\frevokedNames\"I\n" +
+	"\rrevoked_names\x18\x85\x02 \x03(\tR\frevokedNames\x12\"\n" +
+	"\fsent_instant\x18\x8e\x02 \x01(\x03R\vsentInstant\"V\n" +
+	"\fServingLease\x12%\n" +
+	"\x0ereport_instant\x18\x01 \x01(\x03R\rreportInstant\x12\x1f\n" +
+	"\vquorum_size\x18\x02 \x01(\rR\n" +
+	"quorumSize\"I\n" +
 	"\x10DirectiveReceipt\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fsent_instant\x18\x02 \x01(\x03R\vsentInstant\"\xab\x01\n" +
@@ -3232,7 +3319,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"live_count\x18\x02 \x01(\rR\tliveCount\x12\"\n" +
 	"\rround_trip_ns\x18\x03 \x01(\x03R\vroundTripNs\x12&\n" +
-	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\xbf\v\n" +
+	"\x0fsync_latency_ns\x18\x04 \x01(\x03R\rsyncLatencyNs\"\x83\f\n" +
 	"\tDirective\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x121\n" +
@@ -3268,7 +3355,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x15confirmed_floor_epoch\x18q \x01(\x04R\x13confirmedFloorEpoch\x12-\n" +
 	"\x10feed_floor_epoch\x18r \x01(\x04H\x00R\x0efeedFloorEpoch\x88\x01\x01\x12>\n" +
 	"\x0eother_site_set\x18\xb4\x01 \x01(\v2\x17.twinkv.control.NodeSetR\fotherSiteSet\x12\"\n" +
-	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstantB\x13\n" +
+	"\fsent_instant\x18\xbe\x01 \x01(\x03R\vsentInstant\x12B\n" +
+	"\rserving_lease\x18\x8e\x02 \x01(\v2\x1c.twinkv.control.ServingLeaseR\fservingLeaseB\x13\n" +
 	"\x11_feed_floor_epoch\"\xaf\x01\n" +
 	"\x12ControllerEvidence\x121\n" +
 	"\awitness\x18\x01 \x01(\v2\x17.twinkv.control.WitnessR\awitness\x12\x18\n" +
@@ -3384,7 +3472,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"StateQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\xe3\x02\n" +
+	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\x8d\x03\n" +
 	"\vStateAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x1d\n" +
@@ -3399,7 +3487,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"hasLayouts\x126\n" +
 	"\adetails\x18\t \x01(\v2\x1c.twinkv.control.StateDetailsR\adetails\x12#\n" +
 	"\rrevoked_names\x18\n" +
-	" \x03(\tR\frevokedNames\"\xba\x03\n" +
+	" \x03(\tR\frevokedNames\x12(\n" +
+	"\x10serving_lease_ns\x18\v \x01(\x03R\x0eservingLeaseNs\"\xba\x03\n" +
 	"\fStateDetails\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +
@@ -3441,130 +3530,132 @@ func file_internal_controller_controlpb_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_controller_controlpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_controller_controlpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_controller_controlpb_control_proto_goTypes = []any{
 	(BarrierPhase)(0),                   // 0: twinkv.control.BarrierPhase
 	(*Envelope)(nil),                    // 1: twinkv.control.Envelope
 	(*Report)(nil),                      // 2: twinkv.control.Report
-	(*DirectiveReceipt)(nil),            // 3: twinkv.control.DirectiveReceipt
-	(*ProcessConfiguration)(nil),        // 4: twinkv.control.ProcessConfiguration
-	(*Load)(nil),                        // 5: twinkv.control.Load
-	(*DiskSpace)(nil),                   // 6: twinkv.control.DiskSpace
-	(*LatencyBucket)(nil),               // 7: twinkv.control.LatencyBucket
-	(*ShardConditions)(nil),             // 8: twinkv.control.ShardConditions
-	(*ConditionGroup)(nil),              // 9: twinkv.control.ConditionGroup
-	(*PeerSummary)(nil),                 // 10: twinkv.control.PeerSummary
-	(*Directive)(nil),                   // 11: twinkv.control.Directive
-	(*ControllerEvidence)(nil),          // 12: twinkv.control.ControllerEvidence
-	(*Admission)(nil),                   // 13: twinkv.control.Admission
-	(*TopologyUpdate)(nil),              // 14: twinkv.control.TopologyUpdate
-	(*Promotion)(nil),                   // 15: twinkv.control.Promotion
-	(*AdminRequest)(nil),                // 16: twinkv.control.AdminRequest
-	(*AdminResponse)(nil),               // 17: twinkv.control.AdminResponse
-	(*PeerMessage)(nil),                 // 18: twinkv.control.PeerMessage
-	(*AgentRecord)(nil),                 // 19: twinkv.control.AgentRecord
-	(*MembershipRecord)(nil),            // 20: twinkv.control.MembershipRecord
-	(*LogEnd)(nil),                      // 21: twinkv.control.LogEnd
-	(*StateQuery)(nil),                  // 22: twinkv.control.StateQuery
-	(*StateAnswer)(nil),                 // 23: twinkv.control.StateAnswer
-	(*StateDetails)(nil),                // 24: twinkv.control.StateDetails
-	(*PathProbe)(nil),                   // 25: twinkv.control.PathProbe
-	(*PathCheckResult)(nil),             // 26: twinkv.control.PathCheckResult
-	(*DeferredEvents)(nil),              // 27: twinkv.control.DeferredEvents
-	(*DeferredEvent)(nil),               // 28: twinkv.control.DeferredEvent
-	(*DiskReport)(nil),                  // 29: twinkv.control.DiskReport
-	(*v1.Alarm)(nil),                    // 30: twinkv.v1.Alarm
-	(*lossespb.Ledger)(nil),             // 31: twinkv.losses.Ledger
-	(*v1.NodeSpec)(nil),                 // 32: twinkv.v1.NodeSpec
-	(*v1.LaggingShard)(nil),             // 33: twinkv.v1.LaggingShard
-	(v1.ShardCondition)(0),              // 34: twinkv.v1.ShardCondition
-	(*Witness)(nil),                     // 35: twinkv.control.Witness
-	(*ClusterState)(nil),                // 36: twinkv.control.ClusterState
-	(*v1.Settings)(nil),                 // 37: twinkv.v1.Settings
-	(*NodeSet)(nil),                     // 38: twinkv.control.NodeSet
-	(*v1.Status)(nil),                   // 39: twinkv.v1.Status
-	(*DiskDirective)(nil),               // 40: twinkv.control.DiskDirective
-	(*Node)(nil),                        // 41: twinkv.control.Node
-	(*LayoutChanges)(nil),               // 42: twinkv.control.LayoutChanges
-	(*v1.StateIdRange)(nil),             // 43: twinkv.v1.StateIdRange
-	(*v1.AuditEvent)(nil),               // 44: twinkv.v1.AuditEvent
-	(*anypb.Any)(nil),                   // 45: google.protobuf.Any
-	(*Image)(nil),                       // 46: twinkv.control.Image
-	(*PromotionRecord)(nil),             // 47: twinkv.control.PromotionRecord
-	(*v1.RecordBackupEventRequest)(nil), // 48: twinkv.v1.RecordBackupEventRequest
+	(*ServingLease)(nil),                // 3: twinkv.control.ServingLease
+	(*DirectiveReceipt)(nil),            // 4: twinkv.control.DirectiveReceipt
+	(*ProcessConfiguration)(nil),        // 5: twinkv.control.ProcessConfiguration
+	(*Load)(nil),                        // 6: twinkv.control.Load
+	(*DiskSpace)(nil),                   // 7: twinkv.control.DiskSpace
+	(*LatencyBucket)(nil),               // 8: twinkv.control.LatencyBucket
+	(*ShardConditions)(nil),             // 9: twinkv.control.ShardConditions
+	(*ConditionGroup)(nil),              // 10: twinkv.control.ConditionGroup
+	(*PeerSummary)(nil),                 // 11: twinkv.control.PeerSummary
+	(*Directive)(nil),                   // 12: twinkv.control.Directive
+	(*ControllerEvidence)(nil),          // 13: twinkv.control.ControllerEvidence
+	(*Admission)(nil),                   // 14: twinkv.control.Admission
+	(*TopologyUpdate)(nil),              // 15: twinkv.control.TopologyUpdate
+	(*Promotion)(nil),                   // 16: twinkv.control.Promotion
+	(*AdminRequest)(nil),                // 17: twinkv.control.AdminRequest
+	(*AdminResponse)(nil),               // 18: twinkv.control.AdminResponse
+	(*PeerMessage)(nil),                 // 19: twinkv.control.PeerMessage
+	(*AgentRecord)(nil),                 // 20: twinkv.control.AgentRecord
+	(*MembershipRecord)(nil),            // 21: twinkv.control.MembershipRecord
+	(*LogEnd)(nil),                      // 22: twinkv.control.LogEnd
+	(*StateQuery)(nil),                  // 23: twinkv.control.StateQuery
+	(*StateAnswer)(nil),                 // 24: twinkv.control.StateAnswer
+	(*StateDetails)(nil),                // 25: twinkv.control.StateDetails
+	(*PathProbe)(nil),                   // 26: twinkv.control.PathProbe
+	(*PathCheckResult)(nil),             // 27: twinkv.control.PathCheckResult
+	(*DeferredEvents)(nil),              // 28: twinkv.control.DeferredEvents
+	(*DeferredEvent)(nil),               // 29: twinkv.control.DeferredEvent
+	(*DiskReport)(nil),                  // 30: twinkv.control.DiskReport
+	(*v1.Alarm)(nil),                    // 31: twinkv.v1.Alarm
+	(*lossespb.Ledger)(nil),             // 32: twinkv.losses.Ledger
+	(*v1.NodeSpec)(nil),                 // 33: twinkv.v1.NodeSpec
+	(*v1.LaggingShard)(nil),             // 34: twinkv.v1.LaggingShard
+	(v1.ShardCondition)(0),              // 35: twinkv.v1.ShardCondition
+	(*Witness)(nil),                     // 36: twinkv.control.Witness
+	(*ClusterState)(nil),                // 37: twinkv.control.ClusterState
+	(*v1.Settings)(nil),                 // 38: twinkv.v1.Settings
+	(*NodeSet)(nil),                     // 39: twinkv.control.NodeSet
+	(*v1.Status)(nil),                   // 40: twinkv.v1.Status
+	(*DiskDirective)(nil),               // 41: twinkv.control.DiskDirective
+	(*Node)(nil),                        // 42: twinkv.control.Node
+	(*LayoutChanges)(nil),               // 43: twinkv.control.LayoutChanges
+	(*v1.StateIdRange)(nil),             // 44: twinkv.v1.StateIdRange
+	(*v1.AuditEvent)(nil),               // 45: twinkv.v1.AuditEvent
+	(*anypb.Any)(nil),                   // 46: google.protobuf.Any
+	(*Image)(nil),                       // 47: twinkv.control.Image
+	(*PromotionRecord)(nil),             // 48: twinkv.control.PromotionRecord
+	(*v1.RecordBackupEventRequest)(nil), // 49: twinkv.v1.RecordBackupEventRequest
 }
 var file_internal_controller_controlpb_control_proto_depIdxs = []int32{
 	2,  // 0: twinkv.control.Envelope.report:type_name -> twinkv.control.Report
-	11, // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
-	16, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
-	17, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
-	18, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
-	15, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
-	12, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
-	22, // 7: twinkv.control.Envelope.query:type_name -> twinkv.control.StateQuery
-	23, // 8: twinkv.control.Envelope.answer:type_name -> twinkv.control.StateAnswer
-	25, // 9: twinkv.control.Envelope.path_probe:type_name -> twinkv.control.PathProbe
-	26, // 10: twinkv.control.Envelope.path_check_result:type_name -> twinkv.control.PathCheckResult
-	5,  // 11: twinkv.control.Report.load:type_name -> twinkv.control.Load
-	29, // 12: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
-	30, // 13: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 14: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
-	3,  // 15: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
-	31, // 16: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
-	32, // 17: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
-	33, // 18: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
-	10, // 19: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
-	10, // 20: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
-	7,  // 21: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
-	8,  // 22: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
-	6,  // 23: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
-	9,  // 24: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
-	34, // 25: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
-	35, // 26: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
-	36, // 27: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
-	13, // 28: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
-	14, // 29: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
-	37, // 30: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
-	38, // 31: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
-	39, // 32: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
-	40, // 33: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
+	12, // 1: twinkv.control.Envelope.directive:type_name -> twinkv.control.Directive
+	17, // 2: twinkv.control.Envelope.admin_request:type_name -> twinkv.control.AdminRequest
+	18, // 3: twinkv.control.Envelope.admin_response:type_name -> twinkv.control.AdminResponse
+	19, // 4: twinkv.control.Envelope.peer:type_name -> twinkv.control.PeerMessage
+	16, // 5: twinkv.control.Envelope.promotion:type_name -> twinkv.control.Promotion
+	13, // 6: twinkv.control.Envelope.evidence:type_name -> twinkv.control.ControllerEvidence
+	23, // 7: twinkv.control.Envelope.query:type_name -> twinkv.control.StateQuery
+	24, // 8: twinkv.control.Envelope.answer:type_name -> twinkv.control.StateAnswer
+	26, // 9: twinkv.control.Envelope.path_probe:type_name -> twinkv.control.PathProbe
+	27, // 10: twinkv.control.Envelope.path_check_result:type_name -> twinkv.control.PathCheckResult
+	6,  // 11: twinkv.control.Report.load:type_name -> twinkv.control.Load
+	30, // 12: twinkv.control.Report.disk:type_name -> twinkv.control.DiskReport
+	31, // 13: twinkv.control.Report.alarms:type_name -> twinkv.v1.Alarm
+	5,  // 14: twinkv.control.Report.configuration:type_name -> twinkv.control.ProcessConfiguration
+	4,  // 15: twinkv.control.Report.receipt:type_name -> twinkv.control.DirectiveReceipt
+	32, // 16: twinkv.control.Report.losses:type_name -> twinkv.losses.Ledger
+	33, // 17: twinkv.control.ProcessConfiguration.relocation:type_name -> twinkv.v1.NodeSpec
+	34, // 18: twinkv.control.Load.lagging:type_name -> twinkv.v1.LaggingShard
+	11, // 19: twinkv.control.Load.local_peers:type_name -> twinkv.control.PeerSummary
+	11, // 20: twinkv.control.Load.remote_peers:type_name -> twinkv.control.PeerSummary
+	8,  // 21: twinkv.control.Load.write_latencies:type_name -> twinkv.control.LatencyBucket
+	9,  // 22: twinkv.control.Load.conditions:type_name -> twinkv.control.ShardConditions
+	7,  // 23: twinkv.control.Load.disk:type_name -> twinkv.control.DiskSpace
+	10, // 24: twinkv.control.ShardConditions.groups:type_name -> twinkv.control.ConditionGroup
+	35, // 25: twinkv.control.ConditionGroup.condition:type_name -> twinkv.v1.ShardCondition
+	36, // 26: twinkv.control.Directive.witness:type_name -> twinkv.control.Witness
+	37, // 27: twinkv.control.Directive.copy:type_name -> twinkv.control.ClusterState
+	14, // 28: twinkv.control.Directive.admission:type_name -> twinkv.control.Admission
+	15, // 29: twinkv.control.Directive.topology:type_name -> twinkv.control.TopologyUpdate
+	38, // 30: twinkv.control.Directive.settings:type_name -> twinkv.v1.Settings
+	39, // 31: twinkv.control.Directive.set:type_name -> twinkv.control.NodeSet
+	40, // 32: twinkv.control.Directive.summary:type_name -> twinkv.v1.Status
+	41, // 33: twinkv.control.Directive.disk:type_name -> twinkv.control.DiskDirective
 	0,  // 34: twinkv.control.Directive.barrier_phase:type_name -> twinkv.control.BarrierPhase
-	38, // 35: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
-	35, // 36: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
-	41, // 37: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
-	42, // 38: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
-	43, // 39: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
-	14, // 40: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
-	37, // 41: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
-	44, // 42: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
-	45, // 43: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
-	45, // 44: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
-	35, // 45: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
-	46, // 46: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
-	44, // 47: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
-	31, // 48: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
-	41, // 49: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
-	21, // 50: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
-	30, // 51: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
-	4,  // 52: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
-	38, // 53: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
-	38, // 54: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
-	14, // 55: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
-	37, // 56: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
-	24, // 57: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
-	20, // 58: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
-	36, // 59: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
-	36, // 60: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
-	35, // 61: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
-	35, // 62: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
-	47, // 63: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
-	28, // 64: twinkv.control.DeferredEvents.events:type_name -> twinkv.control.DeferredEvent
-	48, // 65: twinkv.control.DeferredEvent.request:type_name -> twinkv.v1.RecordBackupEventRequest
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	39, // 35: twinkv.control.Directive.other_site_set:type_name -> twinkv.control.NodeSet
+	3,  // 36: twinkv.control.Directive.serving_lease:type_name -> twinkv.control.ServingLease
+	36, // 37: twinkv.control.ControllerEvidence.witness:type_name -> twinkv.control.Witness
+	42, // 38: twinkv.control.TopologyUpdate.nodes:type_name -> twinkv.control.Node
+	43, // 39: twinkv.control.TopologyUpdate.layouts:type_name -> twinkv.control.LayoutChanges
+	44, // 40: twinkv.control.TopologyUpdate.state_id_gaps:type_name -> twinkv.v1.StateIdRange
+	15, // 41: twinkv.control.Promotion.topology:type_name -> twinkv.control.TopologyUpdate
+	38, // 42: twinkv.control.Promotion.settings:type_name -> twinkv.v1.Settings
+	45, // 43: twinkv.control.Promotion.event:type_name -> twinkv.v1.AuditEvent
+	46, // 44: twinkv.control.AdminRequest.request:type_name -> google.protobuf.Any
+	46, // 45: twinkv.control.AdminResponse.response:type_name -> google.protobuf.Any
+	36, // 46: twinkv.control.PeerMessage.witness:type_name -> twinkv.control.Witness
+	47, // 47: twinkv.control.PeerMessage.image:type_name -> twinkv.control.Image
+	45, // 48: twinkv.control.PeerMessage.audit_tail:type_name -> twinkv.v1.AuditEvent
+	32, // 49: twinkv.control.PeerMessage.losses:type_name -> twinkv.losses.Ledger
+	42, // 50: twinkv.control.PeerMessage.final_nodes:type_name -> twinkv.control.Node
+	22, // 51: twinkv.control.PeerMessage.log_end:type_name -> twinkv.control.LogEnd
+	31, // 52: twinkv.control.PeerMessage.alarms:type_name -> twinkv.v1.Alarm
+	5,  // 53: twinkv.control.PeerMessage.configuration:type_name -> twinkv.control.ProcessConfiguration
+	39, // 54: twinkv.control.AgentRecord.set:type_name -> twinkv.control.NodeSet
+	39, // 55: twinkv.control.AgentRecord.other_site_set:type_name -> twinkv.control.NodeSet
+	15, // 56: twinkv.control.MembershipRecord.topology:type_name -> twinkv.control.TopologyUpdate
+	38, // 57: twinkv.control.MembershipRecord.settings:type_name -> twinkv.v1.Settings
+	25, // 58: twinkv.control.StateAnswer.details:type_name -> twinkv.control.StateDetails
+	21, // 59: twinkv.control.StateDetails.membership:type_name -> twinkv.control.MembershipRecord
+	37, // 60: twinkv.control.StateDetails.copy:type_name -> twinkv.control.ClusterState
+	37, // 61: twinkv.control.StateDetails.state:type_name -> twinkv.control.ClusterState
+	36, // 62: twinkv.control.StateDetails.witness:type_name -> twinkv.control.Witness
+	36, // 63: twinkv.control.StateDetails.peer_witnesses:type_name -> twinkv.control.Witness
+	48, // 64: twinkv.control.StateDetails.promotion_record:type_name -> twinkv.control.PromotionRecord
+	29, // 65: twinkv.control.DeferredEvents.events:type_name -> twinkv.control.DeferredEvent
+	49, // 66: twinkv.control.DeferredEvent.request:type_name -> twinkv.v1.RecordBackupEventRequest
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_controlpb_control_proto_init() }
@@ -3575,16 +3666,16 @@ func file_internal_controller_controlpb_control_proto_init() {
 	file_internal_controller_controlpb_disk_proto_init()
 	file_internal_controller_controlpb_promotion_proto_init()
 	file_internal_controller_controlpb_state_proto_init()
-	file_internal_controller_controlpb_control_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_controller_controlpb_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_internal_controller_controlpb_control_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_controller_controlpb_control_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_controller_controlpb_control_proto_rawDesc), len(file_internal_controller_controlpb_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

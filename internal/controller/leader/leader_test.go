@@ -46,10 +46,11 @@ type testTerm struct {
 	lastSent map[base.NodeID]*controlpb.Envelope
 }
 
-func (*testTerm) GetTerm() base.Term           { return 2 }
-func (*testTerm) IsCurrent() bool              { return true }
-func (*testTerm) TakeGrants() []mode.Grant     { return nil }
-func (*testTerm) MayLackCommittedChange() bool { return false }
+func (*testTerm) GetTerm() base.Term                { return 2 }
+func (*testTerm) IsCurrent() bool                   { return true }
+func (*testTerm) IsConfirmedAfter(env.Instant) bool { return true }
+func (*testTerm) TakeGrants() []mode.Grant          { return nil }
+func (*testTerm) MayLackCommittedChange() bool      { return false }
 
 func (*testTerm) IsGenerationConfirmed() bool                   { return true }
 func (f *testTerm) ListPeers() []consensus.PeerView             { return f.peers }

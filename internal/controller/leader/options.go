@@ -30,6 +30,7 @@ type Proposer interface {
 type Group interface {
 	GetGrantor() *mode.Grantor
 	TakeGrants() []mode.Grant
+	IsConfirmedAfter(instant env.Instant) bool
 
 	GetNodeEvidence() consensus.NodeEvidence
 	IsGenerationConfirmed() bool

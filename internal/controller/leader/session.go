@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/mode"
@@ -25,7 +26,15 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	if s.IsAdmitted {
 		l.observeAdmittedReport(node, s)
 	}
-	l.sendDirective(node, &controlpb.Directive{}, header.Incarnation)
+	l.sendDirective(node, &controlpb.Directive{ServingLease: l.grantServingLease(s)}, header.Incarnation)
+}
+
+// grantServingLease answers the last report of s. It returns nil if this or a later leader may have retired that store.
+func (l *Leader) grantServingLease(s *session.Session) *controlpb.ServingLease {
+	if !s.IsAdmitted || s.Report.SentInstant == 0 || !l.group.IsConfirmedAfter(l.now.Add(-timing.LeadershipConfirmationTimeout)) {
+		return nil
+	}
+	return &controlpb.ServingLease{ReportInstant: s.Report.SentInstant, QuorumSize: uint32(l.sessions.CountRunningNodes()/2 + 1)}
 }
 
 // refreshAdmitted recomputes s.IsAdmitted, so that the reports of a replaced disk never count.

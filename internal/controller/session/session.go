@@ -103,6 +103,16 @@ func (t *Table) IsUp(s *Session) bool {
 	return s.IsAdmitted && t.IsFresh(s) && !load.GetDiskStalled() && !load.GetNetworkStalled() && !load.GetWithdrawn()
 }
 
+// CountRunningNodes returns the number of admitted storage nodes that report, or that have had no time to report in this term.
+func (t *Table) CountRunningNodes() (count int) {
+	for _, s := range t.IterateStorageNodes {
+		if s.IsAdmitted && t.IsFresh(s) || t.now.Sub(s.CreatedAt) < timing.ReportTimeout {
+			count++
+		}
+	}
+	return count
+}
+
 // PruneHandovers drops the expired handovers of s, and returns the others.
 func (t *Table) PruneHandovers(s *Session) []clusterstatus.Handover {
 	s.Handovers = slices.DeleteFunc(s.Handovers, func(handover clusterstatus.Handover) bool {

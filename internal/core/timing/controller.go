@@ -42,6 +42,14 @@ const (
 	RevocationReportInterval = 2 * FailoverInterval
 	// PeerEvidenceTimeout is how long the answers of its peers count for a node that has paused or restarted.
 	PeerEvidenceTimeout = FailoverInterval
+	// ServingLeaseDuration is how long a storage node serves after the last evidence that its store is not retired.
+	ServingLeaseDuration = 5 * FailoverInterval
+	// ServingLeaseRenewalTime is the remaining duration at which a node asks its peers to renew that lease.
+	ServingLeaseRenewalTime = ServingLeaseDuration - ControllerAbsentAfter
+	// LeadershipConfirmationTimeout is the age of a majority's last acknowledgment at which a leader grants no serving lease.
+	LeadershipConfirmationTimeout = FailoverInterval
+	// RetiredLeaseTimeout is the time after a retirement by which each serving lease of that store has ended, on another clock.
+	RetiredLeaseTimeout = (LeadershipConfirmationTimeout + ServingLeaseDuration) * 5 / 4
 	// BootstrapRetryTimeout is how long a new group may fail to start an election before it is created again.
 	BootstrapRetryTimeout = 3 * FailoverInterval
 )

@@ -9,6 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/proof"
@@ -125,14 +126,17 @@ func surveyShards(c *failover.Coordinator, options RecoverOptions) (*shardSurvey
 	return &shardSurvey{view: view, startedAt: startedAt, deadNodes: deadNodes, nodes: nodes, logsByShard: logsByShard}, err
 }
 
+// retireDeadNodes returns once the serving leases have ended, also those of nodes that were removed or retired earlier.
 func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
-	if len(names) == 0 {
-		return nil
+	if len(names) > 0 {
+		reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
+		err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
+		if err != nil {
+			return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+		}
 	}
-	reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
-	err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
-	if err != nil {
-		return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+	if err := c.Sleep(timing.RetiredLeaseTimeout); err != nil {
+		return fmt.Errorf("wait for the leases of the dead nodes; no shard is forced yet: %w", err)
 	}
 	return nil
 }

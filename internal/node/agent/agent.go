@@ -58,6 +58,7 @@ type Agent struct {
 	record, durableRecord *controlpb.AgentRecord
 	controlCopy           controlCopy
 	peers                 peerEvidence
+	lease                 servingLease
 	// leaseRequests is indexed by serial number, modulo its length. leaseSerial is the latest number.
 	leaseRequests [leaseRequestCount]leaseRequest
 	leaseSerial   uint64

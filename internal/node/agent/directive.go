@@ -63,6 +63,7 @@ func (a *Agent) receiveDirective(header *wire.Header, identity *Identity, direct
 	if a.admittedGeneration != header.Generation {
 		return a.acceptAdmission(header, directive.Admission)
 	}
+	a.receiveServingLease(directive.ServingLease)
 	// A delayed directive carries an earlier state ID, which a node never adopts (I5).
 	if header.StateID > identity.StateID {
 		a.host.AdoptStateID(header.StateID)

@@ -29,7 +29,7 @@ type peerEvidence struct {
 	hasRequestedDetails bool
 	// startedAt is the first report of this process.
 	startedAt env.Instant
-	// servingDeadline is the last argument of Host.SetServingDeadline.
+	// servingDeadline is the instant after which the process counts as having paused, or zero if it needs no evidence.
 	servingDeadline env.Instant
 }
 
@@ -40,7 +40,11 @@ func (a *Agent) hasPaused() bool {
 
 func (a *Agent) setServingDeadline(deadline env.Instant) {
 	a.peers.servingDeadline = deadline
-	a.host.SetServingDeadline(deadline)
+	a.publishServingDeadline()
+}
+
+func (a *Agent) publishServingDeadline() {
+	a.host.SetServingDeadline(min(a.peers.servingDeadline, a.lease.expiresAt))
 }
 
 // advancePeerEvidence runs before each report.
@@ -49,13 +53,22 @@ func (a *Agent) advancePeerEvidence(now env.Instant, identity *Identity) {
 		a.peers.startedAt = now
 	}
 	isAdmitted := a.admittedGeneration == identity.Generation
+	needsEvidence := selectGeneration(a.controlCopy.saved, identity.Generation) != nil && !identity.Fenced && a.topology != nil
+	if !needsEvidence || !isAdmitted || !a.usesServingLease() { // An admission includes the first lease.
+		a.lease = servingLease{expiresAt: now.Add(timing.ServingLeaseDuration)}
+		a.publishServingDeadline()
+	}
 	switch {
-	case selectGeneration(a.controlCopy.saved, identity.Generation) == nil || identity.Fenced || a.topology == nil:
+	case !needsEvidence:
 		a.peers.round = nil
 		a.setServingDeadline(0)
 	case isAdmitted && !a.hasPaused():
-		a.peers.round = nil
 		a.setServingDeadline(now.Add(timing.AppendEchoTimeout))
+		if a.lease.needsRenewal(now) {
+			a.queryPeers(now, identity)
+		} else {
+			a.peers.round = nil
+		}
 	case !isAdmitted && (!identity.IsDiskVerified || now.Sub(max(a.peers.startedAt, a.leader.heardAt)) < timing.ControllerAbsentAfter):
 		a.peers.round = nil
 	default:
@@ -91,10 +104,11 @@ func (a *Agent) receiveAnswer(header *wire.Header, identity *Identity, answer *c
 	if a.admittedGeneration != identity.Generation {
 		return a.tryPeerAdmission(identity)
 	}
+	a.renewLeaseFromPeers(identity, answer)
 	if answer.Informed || a.hasSiteMajorities(identity, a.topology, a.controlCopy.saved) {
-		a.peers.round = nil
-		a.setServingDeadline(now.Add(timing.AppendEchoTimeout))
+		a.peers.servingDeadline = now.Add(timing.AppendEchoTimeout)
 	}
+	a.publishServingDeadline()
 	return nil
 }
 

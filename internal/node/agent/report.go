@@ -52,6 +52,9 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	interval := timing.ReportInterval
 	report.Disk = a.host.MakeDiskReport()
 	if report.Admitted {
+		if a.usesServingLease() {
+			report.SentInstant = int64(now)
+		}
 		shards := a.host.CollectReport()
 		report.Load = a.summarizeLoad(now, &shards)
 		if !a.hasMissedAnswer(now) {

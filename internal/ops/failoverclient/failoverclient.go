@@ -28,6 +28,14 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 		operator = failoverpb.FormatOperator(operator, endpoints.TLS().Certificates[0].Leaf.Subject.CommonName)
 	}
 	coordinator := &failover.Coordinator{Caller: &grpcCaller{ctx: ctx, endpoints: endpoints}, Operator: operator, GetWallTime: time.Now}
+	coordinator.Sleep = func(duration time.Duration) error {
+		select {
+		case <-time.After(duration):
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
 	coordinator.RunConcurrently = func(tasks []func()) {
 		var group sync.WaitGroup
 		for _, task := range tasks {

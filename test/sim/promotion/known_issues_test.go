@@ -11,61 +11,13 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
-	"github.com/puvela/twinkv/internal/failover"
-	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
-	"github.com/puvela/twinkv/internal/failover/shardrecovery"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
-
-// partitionedCaller reaches none of the isolated nodes.
-type partitionedCaller struct {
-	failover.Caller
-	isolated []*sim.Process
-}
-
-func (c partitionedCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
-	nodes = slices.Clone(nodes)
-	for index, node := range nodes {
-		if slices.ContainsFunc(c.isolated, func(p *sim.Process) bool { return p.Spec.ID == node.ID }) {
-			nodes[index].Addresses.GRPC = "" // The simulation refuses that connection.
-		}
-	}
-	return c.Caller.CallNodes(nodes, request, timeout)
-}
-
-// A partition separates both primary replicas from all other servers and from the operator, but not from one client.
-func TestKnownIssueRetiredNodesAcknowledgeWrites(t *testing.T) {
-	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		simtest.RunPuts(c, 1)
-		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-		simtest.WaitForState(c, 2)
-		c.RunFor(time.Second)
-		layout := c.GetLayout(0)
-		isolated := layout[:2]
-		c.Network.Block(isolated, c.SelectProcesses(func(p *sim.Process) bool { return !slices.Contains(isolated, p) }))
-		c.RunFor(5 * time.Second)
-		coordinator := c.NewCoordinator(nil)
-		coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
-		_, err := shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions(isolated[0].Spec.Name, isolated[1].Spec.Name))
-		require.NoError(t, err)
-		c.RunFor(5 * time.Second)
-		isAcknowledged := false
-		for _, p := range isolated {
-			attempt := c.SubmitAttempt(p, c.NewPut(0, 1))
-			simtest.WaitForResponse(c, attempt)
-			isAcknowledged = isAcknowledged || attempt.Response.Code == command.CodeOK
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isAcknowledged) })
-	})
-}
 
 // The secondary site moves to copies of its directories. The copies and the primary site are lost, and the originals start.
 func TestKnownIssuePromotionTrustsOriginalOfMovedDirectory(t *testing.T) {

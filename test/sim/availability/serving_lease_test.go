@@ -1,0 +1,144 @@
+package availability
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/failover"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// partitionedCaller reaches none of the isolated nodes.
+type partitionedCaller struct {
+	failover.Caller
+	isolated []*sim.Process
+}
+
+func (c partitionedCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
+	nodes = slices.Clone(nodes)
+	for index, node := range nodes {
+		if slices.ContainsFunc(c.isolated, func(p *sim.Process) bool { return p.Spec.ID == node.ID }) {
+			nodes[index].Addresses.GRPC = "" // The simulation refuses that connection.
+		}
+	}
+	return c.Caller.CallNodes(nodes, request, timeout)
+}
+
+func isolateProcesses(c *sim.Cluster, isolated []*sim.Process) {
+	c.Network.Block(isolated, c.SelectProcesses(func(p *sim.Process) bool { return !slices.Contains(isolated, p) }))
+}
+
+func startAsyncMaintenance(c *sim.Cluster) {
+	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	simtest.WaitForState(c, 2)
+	c.RunFor(time.Second)
+}
+
+// recoverBesideIsolatedNodes separates the nodes from all other servers and from the operator, who retires them at once.
+// It reports whether one of them then answers a client's get or put.
+func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process) (isServed bool) {
+	isolateProcesses(c, isolated)
+	coordinator := c.NewCoordinator(nil)
+	coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
+	var names []string
+	for _, p := range isolated {
+		names = append(names, p.Spec.Name)
+	}
+	report, err := shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions(names...))
+	require.NoError(t, err)
+	require.Len(t, report.Shards, 1)
+	for _, p := range isolated {
+		for _, operation := range []*sim.Operation{c.NewGet(0, 1), c.NewPut(0, 1)} {
+			attempt := c.SubmitAttempt(p, operation)
+			simtest.WaitForResponse(c, attempt)
+			isServed = isServed || attempt.Response.Code == command.CodeOK
+		}
+	}
+	return isServed
+}
+
+func TestRetiredNodesServeNothingBehindPartition(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		nodeCount, partnerSlot int
+		isAsync                bool
+	}{"async": {5, 1, true}, "all primary nodes": {2, 1, true}, "sync": {5, 1, false}, "a voter in each site": {5, 2, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: test.nodeCount, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				simtest.RunPuts(c, 1)
+				if test.isAsync {
+					startAsyncMaintenance(c)
+				}
+				layout := c.GetLayout(0)
+				require.False(t, recoverBesideIsolatedNodes(c, t, []*sim.Process{layout[0], layout[test.partnerSlot]}))
+			})
+		})
+	}
+}
+
+// The isolated nodes receive the same messages as in TestMajorityOfRunningNodesServesWithoutControllers.
+func TestLimitRetiredMajorityOfNodesServes(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		startAsyncMaintenance(c)
+		layout := c.GetLayout(0)
+		isServed := recoverBesideIsolatedNodes(c, t, slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool {
+			return p == layout[2] || p == layout[3]
+		}))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
+	})
+}
+
+func TestMajorityOfRunningNodesServesWithoutControllers(t *testing.T) {
+	t.Parallel()
+	for name, isSecondaryLost := range map[string]bool{"both sites": false, "one site": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				if isSecondaryLost {
+					c.DestroySite(simtest.West)
+					simtest.WaitForState(c, 2)
+					simtest.WaitForThirdVoter(c)
+				}
+				simtest.HoldDownNodes(c.SelectProcesses(func(p *sim.Process) bool { return p.Spec.Role == topology.RoleController })...)
+				c.GetLayout(0)[1].HoldDown()
+				c.RunFor(2 * time.Second)
+				requireContinuousService(c, t)
+			})
+		})
+	}
+}
+
+func TestPeerPassesLeaseToNodeWithoutControllers(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		c.Network.Block(layout[:1], c.SelectProcesses(func(p *sim.Process) bool { return !slices.Contains(layout[:], p) }))
+		requireContinuousService(c, t)
+	})
+}
+
+func requireContinuousService(c *sim.Cluster, t *testing.T) {
+	const putCount = 100
+	for range putCount {
+		require.Equal(t, command.CodeOK, simtest.RunSingleAttempt(c, c.NewPut(0, 1)).Response.Code)
+		c.RunFor(3 * timing.ServingLeaseDuration / putCount)
+	}
+}
