@@ -40,41 +40,64 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 	if err != nil {
 		return nil, err
 	}
-	view, deadNodes, logsByShard := survey.view, survey.deadNodes, survey.logsByShard
-	isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss)
+	completeness, err := proof.ProveCompleteness(c, survey.view, survey.nodes, survey.logsByShard, survey.startedAt)
 	if err != nil {
 		return nil, err
 	}
-	if err := readLogStarts(c, view, logsByShard); err != nil {
-		return nil, err
-	}
-	completeness, err := proof.ProveCompleteness(c, view, survey.nodes, logsByShard, survey.startedAt)
+	report, choices, err := planConfirmedRecovery(c, survey, completeness, options)
 	if err != nil {
 		return nil, err
 	}
-	report, choices, err := planRecovery(view, logsByShard, completeness)
-	if err != nil {
-		return nil, err
-	}
-	if loss := describeDisconnectedLogs(view, choices, logsByShard); loss != "" {
-		if !isConfirmed && !options.DryRun {
-			return nil, fmt.Errorf("%w, so nothing is forced: %s", ErrLogDisconnected, loss)
-		}
-		report.Summary += " The flag --confirm-data-loss is required, because " + loss + "."
-	}
-	report.DeadNodes, report.DryRun = deadNodes, options.DryRun
-	if !options.DryRun && len(report.Shards) > 0 {
+	if deadNodes := survey.deadNodes; !options.DryRun && len(report.Shards) > 0 {
 		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
-		if err = forceChoices(c, view, choices, options, report); err != nil {
+		// The survivors have started repairs meanwhile. completeness still holds, because a retired store learns no later state.
+		if survey, err = surveyShards(c, options); err == nil {
+			report, choices, err = planConfirmedRecovery(c, survey, completeness, options)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the dead nodes are retired, but no shard is forced yet: %w", err)
+		}
+		report.DeadNodes = deadNodes
+		if err = forceChoices(c, survey.view, choices, options, report); err != nil {
 			report.Summary += unfinishedSummary
-			err = errors.Join(errors.New("some shards are not forced yet"), err)
+			return finishReport(report, survey, options), errors.Join(errors.New("some shards are not forced yet"), err)
 		}
 	}
-	addEarlierRuns(report, view, options.DeadNodes, logsByShard)
-	report.Summary += explainRejections(report) + explainManualPolicy(view, report)
-	return report, err
+	return finishReport(report, survey, options), nil
+}
+
+// planConfirmedRecovery fails if the plan needs a confirmation that options lack.
+func planConfirmedRecovery(
+	c *failover.Coordinator, survey *shardSurvey, completeness proof.CompletenessProof, options RecoverOptions,
+) (*twinkvv1.ShardRecoveryReport, []lineage.Choice, error) {
+	view, logsByShard := survey.view, survey.logsByShard
+	isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := readLogStarts(c, view, logsByShard); err != nil {
+		return nil, nil, err
+	}
+	report, choices, err := planRecovery(view, logsByShard, completeness)
+	if err != nil {
+		return nil, nil, err
+	}
+	if loss := describeDisconnectedLogs(view, choices, logsByShard); loss != "" {
+		if !isConfirmed && !options.DryRun {
+			return nil, nil, fmt.Errorf("%w, so nothing is forced: %s", ErrLogDisconnected, loss)
+		}
+		report.Summary += " The flag --confirm-data-loss is required, because " + loss + "."
+	}
+	report.DeadNodes, report.DryRun = survey.deadNodes, options.DryRun
+	return report, choices, nil
+}
+
+func finishReport(report *twinkvv1.ShardRecoveryReport, survey *shardSurvey, options RecoverOptions) *twinkvv1.ShardRecoveryReport {
+	addEarlierRuns(report, survey.view, options.DeadNodes, survey.logsByShard)
+	report.Summary += explainRejections(report) + explainManualPolicy(survey.view, report)
+	return report
 }
 
 // explainManualPolicy returns sentences after a space, or "" if no shard of report can wait for an operator.
