@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
@@ -96,8 +95,7 @@ func (r *replica) answerRemovalInquiry(id base.ReplicaID) {
 	switch verdict := detachment.DecideRemoval(shard, id, node.Site); {
 	case config.NextSerial <= id.GetSerial() && !r.group.HasPendingConfig():
 		// The entry that added the replica was overwritten. Skipping its serial number makes the proof possible.
-		_ = r.group.ProposeConfig(&raft.Config{Members: slices.Clone(config.Members), NextSerial: id.GetSerial() + 1})
-		r.markDirty()
+		r.proposeConfig(&raft.Config{Members: config.Members, NextSerial: id.GetSerial() + 1})
 	case verdict != detachment.VerdictNone && p.topology.ClusterVersion >= version.V5:
 		remote := p.beginRemovalItem(node.ID, itemRemovalVerdict, r.shard, id)
 		remote.outbox = codec.AppendUvarint(codec.AppendUvarint(remote.outbox, verdict), r.group.GetTerm())

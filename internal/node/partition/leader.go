@@ -34,6 +34,8 @@ type leadership struct {
 	unconfirmedIndex base.LogIndex
 	// oneSiteConfig is the term's first configuration if the shard then had only one site. Its members confirm that entry instead.
 	oneSiteConfig *raft.Config
+	// removalExpiresAt ends the unconfirmedRemovalDuration, or is zero.
+	removalExpiresAt env.Instant
 	// tokenEvidence caches the result of readTokenEvidence.
 	tokenEvidence    recoverytoken.LogEvidence
 	hasTokenEvidence bool

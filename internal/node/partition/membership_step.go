@@ -97,7 +97,7 @@ func (r *replica) reconcileMembership() bool {
 	view := r.buildView()
 	r.offerHost(view)
 	step := membership.PlanStep(view)
-	if step.IsEmpty() && r.group.HasUnsavedSiteCorrection() {
+	if step.IsEmpty() && (r.group.HasUnsavedSiteCorrection() || r.hasExpiredRemoval()) {
 		step.Config = r.group.GetConfig()
 	}
 	// Until its removal commits, a former voter can still be elected.
@@ -171,8 +171,7 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 // plans again.
 func (r *replica) executeStep(step *membership.Step) {
 	if step.Config != nil {
-		_ = r.group.ProposeConfig(step.Config)
-		r.markDirty()
+		r.proposeConfig(step.Config)
 	} else if err := r.group.TransferLeadership(step.TransferTo); err == nil {
 		r.leadership.transferAt = r.partition.now
 		r.markDirty()

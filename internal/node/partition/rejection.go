@@ -4,13 +4,20 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
 // A leader sends an entry before its own disk has it, so a member in the other site can hold an entry of an earlier term
 // that no later leader knows. A promotion keeps such an entry, even if a later leader has rejected its retry.
 // In a shard with only one site, a forced recovery does the same with the log of any member.
+
+// unconfirmedRemovalDuration is how long after its removal the log of a member can have the first attempt of a retry. A promotion
+// that lacks the current members uses that log, and its nodes need not know of the removal.
+const unconfirmedRemovalDuration = kv.DefaultDeduplicationWindow + recoverytoken.MaxCallAge
 
 func (r *replica) isInOtherSite(member raft.Member) bool {
 	return member.Site != r.partition.options.Self.Site
@@ -37,6 +44,36 @@ func (r *replica) markTermUnconfirmed() {
 	if !slices.ContainsFunc(r.getMembers(), r.isInOtherSite) && !slices.ContainsFunc(layout[:], isRemote) {
 		r.leadership.oneSiteConfig = r.group.GetConfig()
 	}
+	if r.group.GetConfig().HasUnconfirmedRemoval {
+		r.leadership.removalExpiresAt = p.now.Add(unconfirmedRemovalDuration)
+	}
+}
+
+// proposeConfig proposes target, which tells later leaders if it removes a member in the other site that has not confirmed
+// the term. The group refuses it while an earlier change is pending.
+func (r *replica) proposeConfig(target *raft.Config) {
+	p, expiresAt := r.partition, r.leadership.removalExpiresAt
+	if slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		return target.FindMember(member.ID) == nil && r.isInOtherSite(member) && !r.hasConfirmedTerm(member)
+	}) {
+		expiresAt = p.now.Add(unconfirmedRemovalDuration)
+	}
+	target = target.Clone()
+	target.HasUnconfirmedRemoval = p.now < expiresAt && p.topology.ClusterVersion >= version.V6
+	if r.group.ProposeConfig(target) == nil {
+		r.leadership.removalExpiresAt = expiresAt
+	}
+	r.markDirty()
+}
+
+// hasExpiredRemoval reports whether proposeConfig would clear raft.Config.HasUnconfirmedRemoval.
+func (r *replica) hasExpiredRemoval() bool {
+	return r.group.GetConfig().HasUnconfirmedRemoval && r.partition.now >= r.leadership.removalExpiresAt
+}
+
+func (r *replica) hasConfirmedTerm(member raft.Member) bool {
+	progress, _ := r.group.GetProgress(member.ID)
+	return progress.Match >= r.leadership.unconfirmedIndex
 }
 
 // mayHaveRevivableEntries reports whether a replica in the other site, or in the only one, may hold entries that the
@@ -44,16 +81,15 @@ func (r *replica) markTermUnconfirmed() {
 func (r *replica) mayHaveRevivableEntries() bool {
 	l := r.leadership
 	isUnconfirmed := func(member raft.Member) bool {
-		progress, _ := r.group.GetProgress(member.ID)
 		isRelevant := r.isInOtherSite(member)
 		if l.oneSiteConfig != nil {
 			isRelevant = member.ID != r.group.GetID() && l.oneSiteConfig.FindMember(member.ID) != nil && !r.isOnRemovedNode(member)
 		}
-		return isRelevant && progress.Match < l.unconfirmedIndex
+		return isRelevant && !r.hasConfirmedTerm(member)
 	}
 	members := r.getMembers()
 	if (l.oneSiteConfig != nil || slices.ContainsFunc(members, r.isInOtherSite)) && !slices.ContainsFunc(members, isUnconfirmed) {
 		l.unconfirmedIndex = 0
 	}
-	return l.unconfirmedIndex != 0
+	return l.unconfirmedIndex != 0 || r.partition.now < l.removalExpiresAt
 }

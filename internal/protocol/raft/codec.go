@@ -23,6 +23,8 @@ const (
 	logOnlyIndexBit = 1 << 63
 	// recoveriesBit is set in the encoded NextSerial of a Config if its Recoveries follow.
 	recoveriesBit = 1 << 32
+	// unconfirmedRemovalBit holds HasUnconfirmedRemoval in the same number.
+	unconfirmedRemovalBit = 1 << 33
 	// exactTimeBit holds HasExactTime in the encoded Time of an Entry.
 	exactTimeBit = 1 << 32
 )
@@ -188,10 +190,14 @@ func AppendConfig(buffer []byte, config *Config) []byte {
 		buffer = codec.AppendBool(buffer, member.Voter)
 		buffer = append(buffer, encodeMemberFlags(member))
 	}
-	if len(config.Recoveries) == 0 {
-		return codec.AppendUvarint(buffer, config.NextSerial)
+	flaggedSerial := uint64(config.NextSerial)
+	if config.HasUnconfirmedRemoval {
+		flaggedSerial |= unconfirmedRemovalBit
 	}
-	return appendRecoveries(codec.AppendUvarint(buffer, recoveriesBit|uint64(config.NextSerial)), config.Recoveries)
+	if len(config.Recoveries) == 0 {
+		return codec.AppendUvarint(buffer, flaggedSerial)
+	}
+	return appendRecoveries(codec.AppendUvarint(buffer, recoveriesBit|flaggedSerial), config.Recoveries)
 }
 
 // ReadConfig decodes and validates what AppendConfig wrote. It returns nil for an empty configuration
@@ -213,8 +219,8 @@ func ReadConfig(reader *codec.Reader) *Config {
 		config.Members[i].LogOnly = flags&flagLogOnly != 0
 		config.Members[i].NeedsPartner = flags&flagNeedsPartner != 0
 	}
-	flaggedSerial := reader.ReadBounded(recoveriesBit | math.MaxUint32)
-	config.NextSerial = uint32(flaggedSerial)
+	flaggedSerial := reader.ReadBounded(unconfirmedRemovalBit | recoveriesBit | math.MaxUint32)
+	config.NextSerial, config.HasUnconfirmedRemoval = uint32(flaggedSerial), flaggedSerial&unconfirmedRemovalBit != 0
 	if flaggedSerial&recoveriesBit != 0 {
 		config.Recoveries = readRecoveries(reader)
 	}

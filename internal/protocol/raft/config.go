@@ -38,6 +38,9 @@ type Config struct {
 	// Recoveries are the last forced recoveries of the group, the oldest first. A leader copies them into each configuration
 	// that it appends. They need version.V4.
 	Recoveries []Recovery
+	// HasUnconfirmedRemoval is set while a removed member may hold uncommitted entries that still matter to the host, which
+	// sets and clears it. It needs version.V6.
+	HasUnconfirmedRemoval bool
 }
 
 // emptyConfig is the configuration of a replica that has not received its first image.
@@ -45,7 +48,9 @@ var emptyConfig = &Config{}
 
 // Clone returns a copy that the caller may modify until it is proposed.
 func (c *Config) Clone() *Config {
-	return &Config{Members: slices.Clone(c.Members), NextSerial: c.NextSerial, Recoveries: c.Recoveries}
+	clone := *c
+	clone.Members = slices.Clone(c.Members)
+	return &clone
 }
 
 // IsJoint reports whether decisions need a majority of two voter sets.

@@ -16,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -94,14 +95,7 @@ func TestRejectionStaysRevivableWithoutSecondaryMembers(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		layout, heal := c.GetLayout(0), simtest.CutLinkUntilAsync(c)
-		replaceLeader := func() {
-			leader := c.FindLeader(0)
-			leader.Kill()
-			c.RunFor(time.Second)
-			leader.Start()
-			c.RunFor(10 * time.Second)
-		}
-		replaceLeader()
+		restartLeader(c)
 		require.True(t, runRejectedWrite(t, c).MayBeRevived)
 		for _, p := range layout[topology.SlotSecondaryVoter:] {
 			c.RunAdmin(&twinkvv1.RetireNodesRequest{Names: []string{p.Spec.Name}, ConfirmDataLoss: sim.ClusterName})
@@ -110,7 +104,7 @@ func TestRejectionStaysRevivableWithoutSecondaryMembers(t *testing.T) {
 			return !slices.ContainsFunc(c.FindLeader(0).GetGroup(0).GetConfig().Members, func(member raft.Member) bool { return member.Site == simtest.West })
 		})
 		require.True(t, runRejectedWrite(t, c).MayBeRevived)
-		replaceLeader()
+		restartLeader(c)
 		require.True(t, runRejectedWrite(t, c).MayBeRevived)
 		c.AllowsRebuilds = true
 		heal()
@@ -229,4 +223,80 @@ func TestRecoveryFromFormerLeaderReportsUnprovenWrite(t *testing.T) {
 		require.Contains(t, report.Summary, "1 shards keep writes above their last_committed_version")
 		require.Contains(t, report.Summary, "without if_recovery_token")
 	})
+}
+
+// removeUnconfirmedLearner gives only the learner the first attempt of an insert. It and two idle nodes, which are the
+// result together, then miss the next term and its removal.
+func removeUnconfirmedLearner(c *sim.Cluster) (insert *sim.Operation, first *sim.Attempt, stopped []*sim.Process) {
+	c.WaitUntilSettled()
+	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	simtest.WaitForState(c, 2)
+	c.RunFor(time.Second)
+	layout, key := c.GetLayout(0), c.GetKey(0, 1)
+	leader, learner := layout[0], layout[3]
+	idle := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(simtest.West)), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
+	stopped = []*sim.Process{learner, idle[0], idle[1]}
+	simtest.EndRelay(leader)
+	c.Network.Filter = func(frame *sim.Frame) bool {
+		return frame.Header.Kind != wire.KindShardMessages || frame.From != leader || frame.To == learner
+	}
+	insert = c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key, Value: key}}})
+	first = c.SubmitAttempt(leader, insert)
+	c.RunFor(100 * time.Millisecond)
+	simtest.HoldDownNodes(append(stopped, leader)...)
+	c.RunOperations(time.Minute, c.NewPut(0, 1))
+	c.RunFor(5 * time.Second)
+	c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: learner.Spec.Name})
+	c.RunFor(20 * time.Second)
+	return insert, first, stopped
+}
+
+func TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
+		insert, first, stopped := removeUnconfirmedLearner(c)
+		require.Nil(t, c.FindLeader(0).GetGroup(0).GetConfig().FindNode(stopped[0].Spec.ID))
+		rejection := simtest.RunSingleAttempt(c, insert).Response
+		require.Equal(t, command.StatusConditionFailed, rejection.Result.Status)
+		require.True(t, rejection.MayBeRevived)
+		restartLeader(c)
+		require.True(t, runRejectedWrite(t, c).MayBeRevived, "a later leader")
+
+		c.DestroySite(simtest.East)
+		simtest.HoldDownNodes(c.GetSite(simtest.West)...)
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		for _, p := range stopped {
+			simtest.Release(p)
+		}
+		c.RunFor(time.Second)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+		require.NoError(t, err)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		firstVersion := uint64(base.ComputeVersion(first.Entry.Term, first.Entry.Index))
+		require.GreaterOrEqual(t, sim.FindAffectedShard(report.Shards, 0).GetLastRetainedVersion(), firstVersion)
+	})
+}
+
+func TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
+		_, _, stopped := removeUnconfirmedLearner(c)
+		c.RunFor(21 * time.Minute) // The repair of the first leader changes the leader again.
+		require.False(t, runRejectedWrite(t, c).MayBeRevived)
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: stopped[1].Spec.Name}) // Any change of the topology makes the leader plan again.
+		c.RunFor(5 * time.Second)
+		restartLeader(c)
+		require.False(t, runRejectedWrite(t, c).MayBeRevived, "a later leader")
+		c.Network.Filter, c.AllowsRebuilds = nil, true
+	})
+}
+
+func restartLeader(c *sim.Cluster) {
+	leader := c.FindLeader(0)
+	leader.Kill()
+	c.RunFor(time.Second)
+	leader.Start()
+	c.RunFor(10 * time.Second)
 }
