@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -18,9 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/connlimit"
-	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
-	"github.com/puvela/twinkv/internal/periodic"
 )
 
 // clientSource provides the Go client that executes a request.
@@ -53,11 +52,11 @@ type frontend struct {
 	// isAdmitted is set once clients has returned a client.
 	isAdmitted atomic.Bool
 
-	pauses            inputage.PauseDetector
-	stopPauseDetector context.CancelFunc
-	grpcServer        *grpc.Server
-	httpServer        *http.Server
-	goroutines        sync.WaitGroup
+	drainer       connectionDrainer
+	stopTokenPoll context.CancelFunc
+	grpcServer    *grpc.Server
+	httpServer    *http.Server
+	goroutines    sync.WaitGroup
 }
 
 func (f *frontend) newKVService() *kvService {
@@ -78,16 +77,26 @@ func (f *frontend) startServers(
 	}
 	f.feeds.clients, f.feeds.awaitAdmission = f.clients, f.awaitAdmission
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger, f.accessLog)
+	f.httpServer.ConnState = f.drainer.trackHTTPState
 	registerServices(f.grpcServer)
 	ctx, cancel := context.WithCancel(context.Background())
-	f.stopPauseDetector = cancel
-	f.goroutines.Go(func() { f.pauses.DetectPauses(ctx, periodic.WaitForInterval) })
+	f.stopTokenPoll = cancel
+	f.goroutines.Go(func() { f.drainer.pollToken(ctx, f.clients) })
 	// Each Serve retries temporary failures, and returns once stopServers has closed its listener.
 	f.goroutines.Go(func() { reportServeError("grpc_address", f.grpcServer.Serve(grpcListener), f.handleFailure) })
 	f.goroutines.Go(func() {
 		reportServeError("http_address", f.httpServer.Serve(f.credentials.WrapListener(httpListener)), f.handleFailure)
 	})
 	return topology.Addresses{GRPC: grpcListener.Addr().String(), HTTP: httpListener.Addr().String()}, nil
+}
+
+// isDrained reports whether the connection with the local address must end after a call. A failed call may be the first to
+// have shown a recovery.
+func (f *frontend) isDrained(address net.Addr, hasFailed bool) bool {
+	if hasFailed {
+		f.drainer.checkToken(f.clients)
+	}
+	return f.drainer.isDrained(address)
 }
 
 // stopServers closes the listeners, and gives running requests timeout to finish.
@@ -100,7 +109,7 @@ func (f *frontend) stopServers(timeout time.Duration) {
 	if f.httpServer.Shutdown(ctx) != nil {
 		_ = f.httpServer.Close()
 	}
-	f.stopPauseDetector()
+	f.stopTokenPoll()
 	f.goroutines.Wait()
 }
 

@@ -31,9 +31,9 @@ const (
 )
 
 func (f *frontend) newGRPCServer() *grpc.Server {
-	meter := &callMeter{pauses: &f.pauses, accessLog: f.accessLog}
+	meter := &callMeter{isDrained: f.isDrained, accessLog: f.accessLog}
 	server := grpc.NewServer(
-		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory}),
+		grpc.Creds(meteredCredentials{cmp.Or(f.credentials.GetGRPCCredentials(), insecure.NewCredentials()), f.memory, &f.drainer}),
 		grpc.ReadBufferSize(0), // See meteredConnection.reader.
 		grpc.MaxRecvMsgSize(maxMessageSize),
 		grpc.MaxHeaderListSize(maxHeaderSize),

@@ -54,7 +54,8 @@ const (
 // meteredCredentials meters a connection after its handshake, where the HTTP/2 frames are not encrypted.
 type meteredCredentials struct {
 	credentials.TransportCredentials
-	memory *semaphore.Weighted
+	memory  *semaphore.Weighted
+	drainer *connectionDrainer
 }
 
 func (m meteredCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -62,11 +63,13 @@ func (m meteredCredentials) ServerHandshake(rawConnection net.Conn) (net.Conn, c
 	if err != nil {
 		return nil, nil, err
 	}
-	return newMeteredConnection(connection, m.memory), caller, nil
+	metered := newMeteredConnection(connection, m.memory)
+	metered.untrack = m.drainer.trackGRPCConnection(metered)
+	return metered, caller, nil
 }
 
 func (m meteredCredentials) Clone() credentials.TransportCredentials {
-	return meteredCredentials{m.TransportCredentials.Clone(), m.memory}
+	return meteredCredentials{m.TransportCredentials.Clone(), m.memory, m.drainer}
 }
 
 // meteredConnection fails a read that would exceed the memory limit, which closes the connection.
@@ -76,6 +79,14 @@ type meteredConnection struct {
 	// before the next, so streams.highestStreamID identifies the call's stream.
 	reader *bufio.Reader
 	memory *semaphore.Weighted
+	// untrack, unless it is nil, removes the connection from its connectionDrainer.
+	untrack func()
+	// isDraining is set by sendGoAway.
+	isDraining atomic.Bool
+
+	// writeMutex is held during each write, and precedes mutex. It guards needsGoAway. A change of writeCount or streams.sent needs both.
+	writeMutex  sync.Mutex
+	needsGoAway bool
 
 	mutex sync.Mutex
 	// streams finds the DATA frames. Only they are charged, because no request would release the bytes of headers, pings
@@ -115,6 +126,9 @@ func (c *meteredConnection) Read(buffer []byte) (int, error) {
 }
 
 func (c *meteredConnection) Write(buffer []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	defer c.flushGoAway()
 	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return 0, err
 	}
@@ -148,6 +162,9 @@ func (c *meteredConnection) releaseAfterLastWrite(writeCount uint64) {
 }
 
 func (c *meteredConnection) Close() error {
+	if c.untrack != nil {
+		c.untrack()
+	}
 	c.mutex.Lock()
 	c.memory.Release(c.reservedSize)
 	c.reservedSize, c.closed = 0, true
@@ -228,7 +245,8 @@ func (c *meteredConnection) superviseSlowCalls() {
 type callMeter struct {
 	callCount, watchCount atomic.Int64
 	accessLog             *access.Log
-	pauses                *inputage.PauseDetector
+	// isDrained is frontend.isDrained.
+	isDrained func(address net.Addr, hasFailed bool) bool
 }
 
 // meteredCall is the context of a call, and that context's value for meteredCallKey.
@@ -351,13 +369,17 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 			return nil, convertCallError(ctx, newMemoryRefusal(reservedSize))
 		}
 	}
+	var address net.Addr
 	if _, isForwarded := info.Server.(twinkvv1.KVServer); isForwarded {
 		var cancel context.CancelFunc
-		address := call.connection.LocalAddr()
-		ctx, cancel = inputage.LimitContext(call.meter.pauses.AnnotateContext(ctx, address), address)
+		address = call.connection.LocalAddr()
+		ctx, cancel = inputage.LimitContext(inputage.AnnotateContext(ctx, address), address)
 		defer cancel()
 	}
 	response, err := handler(ctx, request)
+	if address != nil && call.meter.isDrained(address, err != nil) {
+		call.connection.sendGoAway() // It precedes the response, so a retry uses a new connection.
+	}
 	if err != nil {
 		return nil, convertCallError(ctx, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"log"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -176,18 +177,21 @@ func writeJSON(writer http.ResponseWriter, status int, document any) {
 // expiringWriter writes a response to a connection that discards its input after expiry.
 type expiringWriter struct {
 	http.ResponseWriter
-	expiry time.Time
+	expiry   time.Time
+	frontend *frontend
+	address  net.Addr
 }
 
-// limitKeepAlive makes the response the connection's last if the next request could arrive after w.expiry.
-func (w expiringWriter) limitKeepAlive() {
-	if time.Until(w.expiry) < transferTimeout+idleTimeout {
+// limitKeepAlive makes the response the connection's last if the next request could arrive after w.expiry, or the
+// connection precedes a recovery.
+func (w expiringWriter) limitKeepAlive(hasFailed bool) {
+	if time.Until(w.expiry) < transferTimeout+idleTimeout || w.frontend.isDrained(w.address, hasFailed) {
 		w.Header().Set("Connection", "close")
 	}
 }
 
 func (w expiringWriter) WriteHeader(status int) {
-	w.limitKeepAlive()
+	w.limitKeepAlive(status >= http.StatusInternalServerError)
 	w.ResponseWriter.WriteHeader(status)
 }
 

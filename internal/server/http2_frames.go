@@ -4,14 +4,19 @@ import "encoding/binary"
 
 // These are from RFC 9113, sections 3.4, 4.1 and 6.
 const (
-	http2PrefaceSize      = 24
-	http2FrameHeaderSize  = 9
-	http2DataFrameType    = 0
-	http2HeadersFrameType = 1
-	http2ResetFrameType   = 3
-	http2EndStreamFlag    = 1
-	http2StreamIDMask     = 1<<31 - 1
+	http2PrefaceSize           = 24
+	http2FrameHeaderSize       = 9
+	http2DataFrameType         = 0
+	http2HeadersFrameType      = 1
+	http2ResetFrameType        = 3
+	http2ContinuationFrameType = 9
+	http2EndStreamFlag         = 1
+	http2EndHeadersFlag        = 4
+	http2StreamIDMask          = 1<<31 - 1
 )
+
+// http2GoAwayFrame has the highest stream ID and no error, so every call that the client has started continues (section 6.8).
+var http2GoAwayFrame = []byte{0, 0, 8, 7, 0, 0, 0, 0, 0, 0x7f, 0xff, 0xff, 0xff, 0, 0, 0, 0}
 
 // http2Frame is the header of a frame, without its length.
 type http2Frame struct {
@@ -46,6 +51,12 @@ func (s *frameScanner) scanFrames(input []byte, visit func(frame http2Frame, pay
 			visit(s.current, 0)
 		}
 	}
+}
+
+// allowsNextFrame reports whether the consumed bytes end neither within a frame nor within a block of headers.
+func (s *frameScanner) allowsNextFrame() bool {
+	isHeaderBlock := s.current.frameType == http2HeadersFrameType || s.current.frameType == http2ContinuationFrameType
+	return s.headerSize == 0 && s.remainingSize == 0 && (!isHeaderBlock || s.current.flags&http2EndHeadersFlag != 0)
 }
 
 // openStreams counts the bytes that a server buffers for the streams of a connection that are still open. The library

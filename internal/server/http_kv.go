@@ -45,7 +45,7 @@ type exchange struct {
 
 // forwardTo adapts a handler that needs the embedded client.
 func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) (failure error) {
 		if err := validateRequest(request); err != nil {
 			return err
 		}
@@ -57,11 +57,11 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		// The request's own context would end when a client half-closes its connection.
 		ctx := context.WithoutCancel(request.Context())
 		address := ctx.Value(http.LocalAddrContextKey).(net.Addr)
-		ctx, cancel := inputage.LimitContext(f.pauses.AnnotateContext(ctx, address), address)
+		ctx, cancel := inputage.LimitContext(inputage.AnnotateContext(ctx, address), address)
 		defer cancel()
 		expiry, _ := ctx.Deadline()
-		expiring := expiringWriter{writer, expiry}
-		defer expiring.limitKeepAlive() // The caller writes an error.
+		expiring := expiringWriter{writer, expiry, f, address}
+		defer func() { expiring.limitKeepAlive(failure != nil) }() // The caller writes an error.
 		if text := request.Header.Get(headerTimeout); text != "" {
 			timeout, err := time.ParseDuration(text)
 			if err != nil || timeout <= 0 {

@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/inputage"
+	"github.com/puvela/twinkv/internal/net/router"
 )
 
 func TestRequestThatWaitedInAcceptQueueIsDiscarded(t *testing.T) {
@@ -53,7 +54,9 @@ type deadlineRecorder struct {
 	deadlines chan time.Time
 }
 
-func (*deadlineRecorder) getClient(bool) (*client.Client, error) { return client.NewEmbedded(nil), nil }
+func (*deadlineRecorder) getClient(bool) (*client.Client, error) {
+	return client.NewEmbedded(&router.Router{}), nil
+}
 
 func (r *deadlineRecorder) Put(ctx context.Context, _ *twinkvv1.PutRequest) (*twinkvv1.WriteResponse, error) {
 	deadline, _ := ctx.Deadline()

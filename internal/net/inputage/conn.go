@@ -3,7 +3,7 @@
 //
 // A request carries no time. The time since the connection's previous input covers a pause of either process and a
 // delay of the network, so input after a longer interval than the maximum age ends the connection.
-// A PauseDetector dates the requests that have waited for a shorter pause of the server.
+// Within that age, only the establishment of its connection bounds when a request was sent (GetAge).
 package inputage
 
 import (
@@ -82,4 +82,24 @@ func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c}
 // LimitContext ends the context of a request at the expiry of the Conn whose LocalAddr is address.
 func LimitContext(ctx context.Context, address net.Addr) (context.Context, context.CancelFunc) {
 	return context.WithDeadline(ctx, address.(localAddress).connection.GetExpiry())
+}
+
+// GetEstablishmentTime returns the earliest time at which a request was sent on the Conn whose LocalAddr is address.
+func GetEstablishmentTime(address net.Addr) time.Time {
+	return address.(localAddress).connection.establishedAt
+}
+
+type connectionKey struct{}
+
+// AnnotateContext records, for GetAge, that a request was read from the Conn whose LocalAddr is address.
+func AnnotateContext(ctx context.Context, address net.Addr) context.Context {
+	return context.WithValue(ctx, connectionKey{}, address.(localAddress).connection)
+}
+
+// GetAge returns the longest time since the request of ctx can have been sent, or zero without AnnotateContext.
+func GetAge(ctx context.Context) time.Duration {
+	if connection, found := ctx.Value(connectionKey{}).(*Conn); found {
+		return time.Since(connection.establishedAt)
+	}
+	return 0
 }

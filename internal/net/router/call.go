@@ -63,7 +63,7 @@ type Call struct {
 	// Request has Shard, and Command or Query. Its Timeout covers all attempts; zero means the maximum.
 	Request command.Request
 	Handler Handler
-	// InputAge is the time for which a forwarded request may have waited for a paused process before Submit.
+	// InputAge is the time for which a forwarded request may have been in a network, a socket or a paused process before Submit.
 	InputAge time.Duration
 	// HasGeneratedID is set if no other Call can use the request ID before this one ends. It then continues across a promotion
 	// or a forced recovery. Its attempts still have a Claim, because the network can deliver one after the Call's end.

@@ -89,7 +89,12 @@ func TestRecoveryTokenAcrossPromotion(t *testing.T) {
 
 	for _, d := range drivers {
 		result, err := d.WriteKey(f.Context, newInsert("new-"+d.name, 0))
-		require.NoError(t, err, "the first write without a token on the idle connection of %s", d.name)
+		if err != nil { // The connection may have delayed the call since before the promotion. The refusal ends it.
+			requireError(t, err, client.CodeUnavailable)
+			require.ErrorContains(t, err, "before a promotion", d.name)
+			result, err = d.WriteKey(f.Context, newInsert("new-"+d.name, 0))
+		}
+		require.NoError(t, err, "a write without a token of %s", d.name)
 		require.Greater(t, result.RecoveryToken, token)
 		checkOutdatedToken(t, d, token, result.RecoveryToken)
 	}
