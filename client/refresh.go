@@ -37,6 +37,9 @@ const (
 	maxRefreshBackoff = 8 * time.Second
 	// refreshHedgeDelay applies once there is a map. If fetches are slow because all clients fetch, more would not help.
 	refreshHedgeDelay = 700 * time.Millisecond
+	// idleCheckInterval is the period at which a client asks for a newer map while no response can announce one. With an
+	// outdated map, its next state report could miss every node of the secondary site.
+	idleCheckInterval = 5 * time.Second
 	// maxConcurrentRefetchCount applies to all clients of one cluster in this process. If their requests fail because the
 	// process is short of CPU, unlimited fetches would keep it so.
 	maxConcurrentRefetchCount = 4
@@ -80,12 +83,16 @@ func (r *refresher) start(ctx context.Context) error {
 // serveRequests fetches an announced map at once. It delays a speculative fetch by a random part of a backoff, which
 // doubles while the failures continue and the map does not change.
 func (r *refresher) serveRequests(ctx context.Context) {
-	for backoff := refreshInterval; ; {
-		idleSince := time.Now()
+	for backoff, idleSince := refreshInterval, time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.announcements:
+		case <-time.After(idleCheckInterval - rand.N(idleCheckInterval/4)):
+			if !r.router.TakeResponseFlag() {
+				r.refetchShardMap(ctx)
+			}
+			continue
 		case <-r.failures:
 			if time.Since(idleSince) > maxRefreshBackoff {
 				backoff = refreshInterval
@@ -109,6 +116,7 @@ func (r *refresher) serveRequests(ctx context.Context) {
 			clearSignal(r.announcements) // If a still newer map exists, the next response announces it again.
 		}
 		sleepFor(ctx, refreshInterval)
+		idleSince = time.Now()
 	}
 }
 

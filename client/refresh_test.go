@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -60,4 +61,32 @@ func TestCloseReportsStateToNodeThatOutdatedMapLacks(t *testing.T) {
 			consecutiveCount = 0
 		}
 	}
+}
+
+// The primary site answers one put, and is lost before it can send a map.
+func TestIdleClientReportsStateToAddedNode(t *testing.T) {
+	t.Parallel()
+	const asyncStateID = 2
+	cluster := servertest.Start(t)
+	leader, added := cluster.Nodes[0], cluster.Nodes[3]
+	outdated, current := *leader.GetTopology(), *leader.GetTopology()
+	outdated.Nodes, current.Generation = outdated.Nodes[:2], 2 // The token of the next generation shows the arrival of its map.
+	current.ClusterVersion = version.V6
+	leader.Topology.Store(&outdated)
+	connected := cluster.Connect(client.Options{})
+	firstToken := connected.GetRecoveryToken()
+	for _, node := range cluster.Nodes {
+		node.Topology.Store(&current)
+	}
+	require.Eventually(t, func() bool { return connected.GetRecoveryToken() > firstToken }, time.Minute, 10*time.Millisecond)
+	leader.Intercept(func(request *command.Request, execute executeFunc) *command.Response {
+		if request.Command == nil {
+			return nil
+		}
+		response := execute()
+		response.StateID = asyncStateID
+		return response
+	})
+	require.NoError(t, <-submitPut(connected, 0))
+	require.Eventually(t, func() bool { return added.ReportedStateID.Load() == asyncStateID }, time.Minute, 10*time.Millisecond)
 }

@@ -45,8 +45,10 @@ type Router struct {
 
 	generation atomic.Uint64
 	// claims also follows the generations of a cluster that issues no recoveryToken.
-	claims         recoverytoken.Tracker
-	recoveryToken  atomic.Uint64
+	claims        recoverytoken.Tracker
+	recoveryToken atomic.Uint64
+	// hasResponse is set by each response, and cleared by TakeResponseFlag.
+	hasResponse    atomic.Bool
 	highestStateID atomic.Uint64
 	pendingSize    atomic.Int64
 
@@ -88,6 +90,9 @@ func (r *Router) GetGeneration() base.Generation { return base.Generation(r.gene
 func (r *Router) GetRecoveryToken() recoverytoken.Token {
 	return recoverytoken.Token(r.recoveryToken.Load())
 }
+
+// TakeResponseFlag reports whether a response with the version of its node's topology has arrived since the previous call.
+func (r *Router) TakeResponseFlag() bool { return r.hasResponse.Swap(false) }
 
 // ObserveRecoveryToken takes a token that the cluster has issued, or zero.
 func (r *Router) ObserveRecoveryToken(token recoverytoken.Token) {
@@ -294,6 +299,9 @@ func (r *Router) raiseGeneration(generation base.Generation) {
 func (r *Router) observeResponse(source base.NodeID, response *command.Response) bool {
 	if response.Generation == 0 && response.Code != command.CodeOK {
 		return true
+	}
+	if !r.hasResponse.Load() { // A store for each response would contend between the connections.
+		r.hasResponse.Store(true)
 	}
 	r.observeStateID(source, response)
 	r.raiseGeneration(response.Generation)
