@@ -1,7 +1,6 @@
 package partition
 
 import (
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/timing"

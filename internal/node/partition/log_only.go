@@ -53,7 +53,8 @@ func (r *replica) visitLogOnly() bool {
 // needsData reports whether the log-only replica, which is the member self, should become an ordinary one.
 func (r *replica) needsData(self *raft.Member) bool {
 	p := r.partition
-	if !self.LogOnly || r.isAssigned() {
+	// Without a leader, the replica may have been removed. With data, it could then be no second voter of a forced recovery.
+	if !self.LogOnly || r.isAssigned() && r.hasReachableLeader() {
 		return true
 	}
 	if usage := p.space.GetUsage(); !self.Voter || usage.FreeSize < usage.TotalSize/copyFreeSpaceDivisor {

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -57,8 +58,15 @@ func TestRemovedLeaderLosesItsVoters(t *testing.T) {
 // its entry reaches the former learner. A consistent promotion must not retain it.
 func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
+	versions := version.Range{Min: version.V4, Max: version.V5} // From version.V6 on, the serving lease prevents that append.
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
+		for _, p := range c.Processes {
+			p.StopGracefully()
+			p.Versions = version.GetSupported()
+			p.Start()
+			c.WaitUntilSettled()
+		}
 		c.HasChangedNodes = true
 		u, layout := &simtest.UnevenCluster{Cluster: c, T: t, Removals: sim.RemovalRecorder{}}, c.GetLayout(0)
 		leader, voter, learner := layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter], layout[topology.SlotLearner]

@@ -135,7 +135,7 @@ func isolateFromControllers(f *fixture) {
 		var envelope controlpb.Envelope
 		require.NoError(f.t, proto.Unmarshal(frame.Payload, &envelope))
 		isIsolated = isIsolated || envelope.GetDirective().GetTopology().GetPrimarySite() == uint32(simtest.West)
-		return !isIsolated
+		return !isIsolated || envelope.Query != nil || envelope.Answer != nil // Its peers renew its serving lease.
 	}
 }
 
