@@ -100,7 +100,20 @@ func (v *ClusterView) IsRolledBack(node NodeResponse) bool {
 }
 
 func (v *ClusterView) IsDiskCurrent(node NodeResponse) bool {
-	return !v.IsRolledBack(node) && (node.State.DiskCurrent || v.AreDisksAttested)
+	return !v.IsRolledBack(node) && (v.IsDiskProven(node) || v.AreDisksAttested)
+}
+
+// IsDiskProven reports whether node has verified its disk, and no copy of that disk can have replaced it unnoticed.
+func (v *ClusterView) IsDiskProven(node NodeResponse) bool {
+	return node.State.DiskCurrent && !v.MayBeSuperseded
+}
+
+// HasWitness reports whether a node has answered that would have seen copies of the secondary site's disks run on other hosts: one
+// that has served since its start, or one of the primary site with a verified disk. The watermark of a host shows no such copy.
+func (v *ClusterView) HasWitness() bool {
+	return slices.ContainsFunc(v.ListIntact(0, 1), func(node NodeResponse) bool {
+		return node.State.Admitted || node.Site == v.PrimarySite && node.State.DiskCurrent
+	})
 }
 
 // FindNewestSet returns the secondary node set with the highest version that nodes know, or nil.

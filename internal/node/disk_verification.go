@@ -110,6 +110,7 @@ func (n *Node) adoptPromotedDisk() {
 // advanceVerification runs in every tick of a serving node.
 func (n *Node) advanceVerification() {
 	v := &n.verification
+	v.watermark.MarkServed(n.environment.GetWallTime())
 	if v.servingAt == 0 {
 		v.servingAt = n.now
 		if !v.IsVerified && !v.isNewDisk {

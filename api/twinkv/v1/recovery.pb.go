@@ -58,7 +58,10 @@ type Fence struct {
 	Arbiter *ArbiterFence `protobuf:"bytes,30,opt,name=arbiter,proto3" json:"arbiter,omitempty"`
 	// The secondary site's storage nodes that the operator has stated to be stopped for good, and not promoted. All others
 	// can then promote the site, even if they are no majority.
-	DeadNodes     []string `protobuf:"bytes,31,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
+	DeadNodes []string `protobuf:"bytes,31,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
+	// Set if every node that answered had restarted since it last served, and none was of the fenced site. Copies of their
+	// directories can then have run in their place, unnoticed.
+	SiteRestarted bool `protobuf:"varint,32,opt,name=site_restarted,json=siteRestarted,proto3" json:"site_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +213,13 @@ func (x *Fence) GetDeadNodes() []string {
 		return x.DeadNodes
 	}
 	return nil
+}
+
+func (x *Fence) GetSiteRestarted() bool {
+	if x != nil {
+		return x.SiteRestarted
+	}
+	return false
 }
 
 // ArbiterFence is the result of fencing the arbiter.
@@ -1279,7 +1289,7 @@ var File_api_twinkv_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x16api/twinkv/v1/kv.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe6\x05\n" +
+	"\x1capi/twinkv/v1/recovery.proto\x12\ttwinkv.v1\x1a\x19api/twinkv/v1/admin.proto\x1a\x16api/twinkv/v1/kv.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8d\x06\n" +
 	"\x05Fence\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x1e\n" +
 	"\n" +
@@ -1302,7 +1312,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x0fclock_offset_ms\x18\x0f \x01(\x04R\rclockOffsetMs\x121\n" +
 	"\aarbiter\x18\x1e \x01(\v2\x17.twinkv.v1.ArbiterFenceR\aarbiter\x12\x1d\n" +
 	"\n" +
-	"dead_nodes\x18\x1f \x03(\tR\tdeadNodes\"i\n" +
+	"dead_nodes\x18\x1f \x03(\tR\tdeadNodes\x12%\n" +
+	"\x0esite_restarted\x18  \x01(\bR\rsiteRestarted\"i\n" +
 	"\fArbiterFence\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +

@@ -1904,8 +1904,10 @@ type NodeState struct {
 	InLaterPrimarySite bool `protobuf:"varint,191,opt,name=in_later_primary_site,json=inLaterPrimarySite,proto3" json:"in_later_primary_site,omitempty"`
 	// The stores that are admitted and not retired in the node's copy of the controllers' state.
 	AdmittedStores []uint32 `protobuf:"varint,200,rep,packed,name=admitted_stores,json=admittedStores,proto3" json:"admitted_stores,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last wall time at which this or an earlier process of this boot served, or zero.
+	ServedUnixNs  int64 `protobuf:"varint,270,opt,name=served_unix_ns,json=servedUnixNs,proto3" json:"served_unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -2181,6 +2183,13 @@ func (x *NodeState) GetAdmittedStores() []uint32 {
 		return x.AdmittedStores
 	}
 	return nil
+}
+
+func (x *NodeState) GetServedUnixNs() int64 {
+	if x != nil {
+		return x.ServedUnixNs
+	}
+	return 0
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2909,7 +2918,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12)\n" +
-	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\xeb\v\n" +
+	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\x92\f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2953,7 +2962,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x15other_site_promotable\x18\xb6\x01 \x01(\bR\x13otherSitePromotable\x12/\n" +
 	"\x13max_cluster_version\x18\xbe\x01 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x15in_later_primary_site\x18\xbf\x01 \x01(\bR\x12inLaterPrimarySite\x12(\n" +
-	"\x0fadmitted_stores\x18\xc8\x01 \x03(\rR\x0eadmittedStores\"\xe8\x01\n" +
+	"\x0fadmitted_stores\x18\xc8\x01 \x03(\rR\x0eadmittedStores\x12%\n" +
+	"\x0eserved_unix_ns\x18\x8e\x02 \x01(\x03R\fservedUnixNs\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +

@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/proof"
@@ -109,6 +110,8 @@ func makeFence(c *failover.Coordinator, view *failover.ClusterView, secondaries,
 		SecondaryNodes: failover.ListNames(participants), MissingNodes: view.ListMissing(view.GetSecondarySite(), participants),
 		DeadNodes: view.DeadNodes,
 	}
+	// A restart after a fence casts no doubt on the disks, and a repeated fence removes none.
+	fence.SiteRestarted = view.ClusterVersion >= version.V6 && (previous == nil || previous.SiteRestarted) && !view.HasWitness()
 	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
 	if previous.GetPrimaryComplete() {
 		fence.PrimaryNodes, fence.PrimaryComplete = previous.PrimaryNodes, true

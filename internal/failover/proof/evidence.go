@@ -243,6 +243,7 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 // collectEvidence gathers what fence, survivors and every other node that answered the probe know.
 func collectEvidence(view *failover.ClusterView, fence *twinkvv1.Fence, survivors []failover.NodeResponse) *evidence {
 	e := &evidence{fence: fence, survivors: failover.ListStates(survivors), clockMargin: view.SelectClockMargin()}
+	view.MayBeSuperseded = fence.SiteRestarted && !e.hasStoppedBeforeRestart()
 	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
 	var current []failover.NodeResponse
 	for index, node := range survivors {

@@ -51,6 +51,26 @@ func NoteClocks(view *failover.ClusterView, fence *twinkvv1.Fence, survivors []f
 	}
 }
 
+// roundStopTime returns the end of a whole second, and any other time unchanged.
+func roundStopTime(stoppedAt time.Time) time.Time {
+	if stoppedAt.Nanosecond() == 0 {
+		return stoppedAt.Add(time.Second - time.Nanosecond)
+	}
+	return stoppedAt
+}
+
+// hasStoppedBeforeRestart reports whether a survivor still served after the stop time. It would have seen the copies that the
+// primary site had admitted by then.
+func (e *evidence) hasStoppedBeforeRestart() bool {
+	if e.fence.PrimaryStoppedAt == nil {
+		return false
+	}
+	latestStop := roundStopTime(e.fence.PrimaryStoppedAt.AsTime()).Add(e.clockMargin + time.Duration(e.fence.ClockOffsetMs)*time.Millisecond)
+	return slices.ContainsFunc(e.survivors, func(state *failoverpb.NodeState) bool {
+		return state.DiskCurrent && state.ServedUnixNs > latestStop.UnixNano()
+	})
+}
+
 // limitByStopTime returns the highest state that the primary can have reached by the time that it stopped.
 func (e *evidence) limitByStopTime() (*stateLimit, error) {
 	if e.fence.PrimaryStoppedAt == nil {
@@ -62,9 +82,7 @@ func (e *evidence) limitByStopTime() (*stateLimit, error) {
 	if stoppedAt.After(e.fence.ConfirmedAt.AsTime().Add(e.clockMargin)) {
 		return nil, fmt.Errorf("%w is later than the current time", refusal)
 	}
-	if stoppedAt.Nanosecond() == 0 {
-		stoppedAt = stoppedAt.Add(time.Second - time.Nanosecond)
-	}
+	stoppedAt = roundStopTime(stoppedAt)
 	latestStop := stoppedAt.Add(e.clockMargin)
 	isLater := func(lease *failoverpb.Lease) bool {
 		return lease != nil && lease.RequestedAt.AsTime().After(latestStop)

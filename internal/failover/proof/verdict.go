@@ -205,7 +205,7 @@ func collectSiteFacts(view *failover.ClusterView, survivors []failover.NodeRespo
 		}
 		if view.IsRolledBack(node) {
 			facts.rolledBackNodes = append(facts.rolledBackNodes, node.Name)
-		} else if !node.State.DiskCurrent {
+		} else if !view.IsDiskProven(node) {
 			facts.unverifiedNodes = append(facts.unverifiedNodes, node.Name)
 		}
 		if admissionID := base.StateID(node.State.AdmissionStateId); admissionID != 0 {

@@ -4,10 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
@@ -15,7 +14,7 @@ import (
 )
 
 // The secondary site moves to copies of its directories. The copies and the primary site are lost, and the originals start.
-func TestKnownIssuePromotionTrustsOriginalOfMovedDirectory(t *testing.T) {
+func TestPromotionDistrustsOriginalsOfMovedDirectories(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -42,10 +41,47 @@ func TestKnownIssuePromotionTrustsOriginalOfMovedDirectory(t *testing.T) {
 		c.RunFor(2 * sim.MaxRetransmissionTime)
 		sim.MakeGroupStart(c.GetSite(simtest.West))()
 		c.RunFor(time.Second)
-		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
-		require.NoError(t, err)
-		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true})
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.PossibleDataLoss, report.Verdict) })
+		syncID := c.GetSiteNodes(simtest.West)[0].GetNode().GetIdentity().StateID
+		for _, options := range []promotion.FenceOptions{evidence, {ClusterName: sim.ClusterName, HighestAckedStateID: syncID}} {
+			report := planPromotion(c, t, options, false)
+			require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
+			require.Contains(t, report.PossiblyMissingStateIds, uint64(syncID))
+			require.Len(t, report.RestartedNodes, 2)
+		}
 	})
+}
+
+// The disks are the same as those of the originals above, until a stop time or the operator rules out copies.
+func TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation(t *testing.T) {
+	t.Parallel()
+	for name, isFencedFirst := range map[string]bool{"before the fence": false, "after the fence": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				simtest.RequireSyncWrite(c, t)
+				c.RunFor(time.Second)
+				byStopTime, byStateID := c.DestroySite(simtest.East), promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}
+				c.RunFor(5 * time.Second)
+				if isFencedFirst {
+					require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStateID, false).Verdict)
+				}
+				for _, p := range c.GetSite(simtest.West) {
+					p.Kill()
+				}
+				sim.MakeGroupStart(c.GetSite(simtest.West))()
+				c.RunFor(time.Second)
+				require.Equal(t, isFencedFirst, planPromotion(c, t, byStateID, false).Verdict == verdict.NoDataLoss)
+				require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStateID, true).Verdict)
+				require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStopTime, false).Verdict)
+			})
+		})
+	}
+}
+
+func planPromotion(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions, areDisksIntact bool) *twinkvv1.PromotionReport {
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+	require.NoError(t, err)
+	report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true, ConfirmDisksIntact: areDisksIntact})
+	require.NoError(t, err)
+	return report
 }
