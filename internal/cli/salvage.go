@@ -25,6 +25,8 @@ import (
 // salvageReport is the output of salvage.
 type salvageReport struct {
 	Shards []salvageShard `json:"shards"`
+	// AbortedParts are the writes that the salvages drop in other shards.
+	AbortedParts []abortedPart `json:"aborted_parts"`
 	// Token identifies exactly these losses. It is empty if no shard can be salvaged.
 	Token       string `json:"token"`
 	IsConfirmed bool   `json:"confirmed"`
@@ -40,6 +42,11 @@ type salvageShard struct {
 	Refusal string   `json:"refusal,omitempty"`
 	// RevokesRetries is set if a retry of an earlier write to a lost key will fail.
 	RevokesRetries bool `json:"revokes_retries"`
+}
+
+type abortedPart struct {
+	Shard uint32   `json:"shard"`
+	Lost  []string `json:"lost"`
 }
 
 func newSalvageCommand(globals *cmdutil.Globals) *cobra.Command {
@@ -105,7 +112,8 @@ func runSalvage(command *cobra.Command, globals *cmdutil.Globals, token string) 
 
 func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]string) *salvageReport {
 	slices.SortFunc(losses, func(a, b salvage.ShardLoss) int { return cmp.Compare(a.Shard, b.Shard) })
-	report, lossesByShard := &salvageReport{Shards: []salvageShard{}}, map[base.ShardID]recordloss.Loss{}
+	report, lossesByShard := &salvageReport{Shards: []salvageShard{}, AbortedParts: []abortedPart{}}, map[base.ShardID]recordloss.Loss{}
+	abortedByShard := map[base.ShardID]recordloss.Loss{}
 	for _, loss := range losses {
 		shard := salvageShard{Shard: uint32(loss.Shard), Node: namesByID[loss.GetLeader()], Lost: []string{}}
 		if loss.Refusal != nil {
@@ -113,8 +121,15 @@ func makeSalvageReport(losses []salvage.ShardLoss, namesByID map[base.NodeID]str
 		} else {
 			shard.Lost, shard.RevokesRetries = loss.Plan.Loss.DescribeRanges(), loss.Plan.Loss.HasKeys()
 			lossesByShard[loss.Shard], report.losses = loss.Plan.Loss, append(report.losses, loss)
+			for other, keys := range loss.AbortedParts {
+				abortedByShard[other] = recordloss.Merge(abortedByShard[other], keys)
+			}
 		}
 		report.Shards = append(report.Shards, shard)
+	}
+	for _, shard := range slices.Sorted(maps.Keys(abortedByShard)) {
+		report.AbortedParts = append(report.AbortedParts, abortedPart{uint32(shard), abortedByShard[shard].DescribeRanges()})
+		lossesByShard[shard] = recordloss.Merge(lossesByShard[shard], abortedByShard[shard])
 	}
 	report.Token = recordloss.ComputeToken(lossesByShard)
 	return report
@@ -136,6 +151,11 @@ func (r *salvageReport) fillTable(t *cmdutil.Table) {
 		}
 		if shard.RevokesRetries {
 			t.AddRow(shard.Shard, shard.Node, "the results of earlier writes to these keys: their retries fail")
+		}
+	}
+	for _, part := range r.AbortedParts {
+		for _, record := range part.Lost {
+			t.AddRow(part.Shard, "-", record)
 		}
 	}
 	switch {

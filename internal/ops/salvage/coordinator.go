@@ -11,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -63,6 +64,8 @@ type ShardLoss struct {
 	repair.DamagedShard
 	// Plan is valid unless Refusal is set.
 	Plan replicamerge.Plan
+	// AbortedParts has the keys of other shards that stay unwritten, because Plan skips a prepare of their transaction.
+	AbortedParts map[base.ShardID]recordloss.Loss
 	// descendantTerms has the replicamerge.Source.DescendantTerm for the applied entry of each replica. The plan may commit
 	// a forced configuration, after which the target cannot tell that by itself.
 	descendantTerms map[raft.EntryID]base.Term
@@ -140,7 +143,7 @@ func (c *Coordinator) surveyReplicas(shard base.ShardID, members []repair.Salvag
 	return replicas, nil
 }
 
-// planSalvage also sets shard.descendantTerms and shard.sharingShards.
+// planSalvage also sets shard.AbortedParts, shard.descendantTerms and shard.sharingShards.
 func (c *Coordinator) planSalvage(shard *ShardLoss) (plan replicamerge.Plan, err error) {
 	replicas, err := c.surveyReplicas(shard.Shard, shard.Members)
 	if err != nil {
@@ -172,7 +175,9 @@ func (c *Coordinator) planSalvage(shard *ShardLoss) (plan replicamerge.Plan, err
 		shard.descendantTerms[r.GetApplied()] = target.FindDescendantTerm(r.GetApplied())
 		plan.Discardable = recordloss.Merge(plan.Discardable, r.DamagedRanges)
 	}
-	plan.Loss, err = kv.EstimateLoss(&target.Source, listSources(replicas))
+	var skippedIntents []*transaction.Intent
+	plan.Loss, skippedIntents, err = kv.EstimateLoss(&target.Source, listSources(replicas))
+	shard.AbortedParts = c.listAbortedParts(shard.Shard, skippedIntents)
 	if size := len(plan.Encode()); size > command.MaxRequestSize {
 		return plan, fmt.Errorf("the list of lost records has %d bytes, and the limit is %d", size, command.MaxRequestSize)
 	}

@@ -78,7 +78,7 @@ func TestSalvageLosesWritesThatDependOnLostCounter(t *testing.T) {
 	source := surveyStore(t, buildStore(t, newTestEngine(), Options{}, 0, nil), nil)
 	source.Unreadable = recordloss.Loss{recordloss.MakeSingleKeyRange(recordloss.MakeKey(schema.KindData, []byte("k")))}
 	source.Entries = []raft.Entry{makeWritesEntry(1, makeAddition(-1, 0), command.Write{Key: []byte("record")})}
-	loss, err := EstimateLoss(source, []*replicamerge.Source{source})
+	loss, _, err := EstimateLoss(source, []*replicamerge.Source{source})
 	require.NoError(t, err)
 	require.True(t, loss.ContainsKey([]byte("record")))
 }

@@ -190,7 +190,7 @@ func TestMergeLosesOnlyWhatNoReplicaCanRead(t *testing.T) {
 			}
 			stores, sources = append(stores, store), append(sources, surveyStore(t, store, entries))
 		}
-		estimate, err := EstimateLoss(sources[0], sources)
+		estimate, _, err := EstimateLoss(sources[0], sources)
 		require.NoError(t, err)
 		patch, err := MergeReplicas(sources[0], sources, mergeEntryCount+1)
 		require.NoError(t, err)

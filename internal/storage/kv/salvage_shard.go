@@ -19,10 +19,10 @@ import (
 )
 
 // EstimateLoss returns the Loss that MergeReplicas would find after a plan that is proposed now. sources include target.
-func EstimateLoss(target *replicamerge.Source, sources []*replicamerge.Source) (recordloss.Loss, error) {
+func EstimateLoss(target *replicamerge.Source, sources []*replicamerge.Source) (recordloss.Loss, []*transaction.Intent, error) {
 	shard, err := openScratchShard(target)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return replicamerge.Estimate(shard.state, shard, target, sources)
 }

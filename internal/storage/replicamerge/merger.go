@@ -53,15 +53,17 @@ type Merger struct {
 }
 
 // Estimate returns the Loss that Merge would find after a plan that is proposed now. It uses up shard, whose engine is state.
-// sources include target.
-func Estimate(state *PartialState, shard Shard, target *Source, sources []*Source) (recordloss.Loss, error) {
+// sources include target. skippedIntents are those of the prepares that Merge would skip.
+func Estimate(
+	state *PartialState, shard Shard, target *Source, sources []*Source,
+) (_ recordloss.Loss, skippedIntents []*transaction.Intent, _ error) {
 	m := &Merger{state: state, shard: shard, target: target, isEstimate: true}
 	if err := m.mergeSources(sources, target.Entries); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	deleted, err := m.listUnreadableDeletes()
 	m.state.unknown = recordloss.Merge(m.state.unknown, deleted)
-	return m.ComputeLoss(), err
+	return m.ComputeLoss(), m.skipped.intents, err
 }
 
 // Merge takes the empty shard, whose engine is state, to the state of target after pending. Those are its first entries, through

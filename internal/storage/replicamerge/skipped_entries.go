@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -19,6 +20,8 @@ type skippedFootprint struct {
 	keys recordloss.Loss
 	// hasRequestID is nil until the first entry is skipped.
 	hasRequestID map[string]bool
+	// intents are those of the skipped prepares. Without their votes, the other shards abort the same attempts.
+	intents []*transaction.Intent
 	// lockEndIndex is that of the last entry that a skipped job may have refused with command.StatusShardLocked.
 	lockEndIndex base.LogIndex
 	// hasJob is set by a skipped job, whose rewinds may change the answer to any retry.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -97,6 +98,9 @@ func (m *Merger) resolveRefusedSteps(entry *raft.Entry, decoded *command.Command
 	}
 	m.addSkippedKeys(described.keys)
 	for index, step := range described.steps {
+		if step.Kind == transaction.StepPrepare {
+			m.skipped.intents = append(m.skipped.intents, described.intents[index])
+		}
 		if intent := described.intents[index]; intent != nil { // An export may confirm an intent that a promotion has retained.
 			isRetained := intent.Attempt.Term.CountPromotions() < entry.Term.CountPromotions()
 			m.skipped.changesExportState = m.skipped.changesExportState || isRetained || len(intent.Reapplication) > 0
@@ -120,4 +124,43 @@ func findClientFingerprint(intent *transaction.Intent) uint64 {
 		}
 	}
 	return intent.Fingerprint
+}
+
+// ReadIntents returns the stored intents of the source, and those of the prepares that it has yet to apply.
+func (s *Source) ReadIntents() (intents []*transaction.Intent, _ error) {
+	prefix := recordloss.MakeKey(schema.KindInternal, []byte{byte(schema.NamespaceTransaction), byte(transaction.RecordIntent)})
+	err := s.VisitRecords(recordloss.Loss{recordloss.MakePrefixRange(prefix)}, func(records []recordloss.Record) error {
+		for _, record := range records {
+			reader := codec.MakeReader(record.Key[len(prefix):])
+			intent, err := transaction.DecodeIntent(transaction.ReadAttemptID(&reader), record.Value)
+			if err := errors.Join(err, reader.Finish()); err != nil {
+				return err
+			}
+			intents = append(intents, intent)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range s.Entries {
+		var decoded command.Command
+		if entry.Kind != raft.EntryNormal || command.DecodeCommand(entry.Data, &decoded) != nil {
+			continue
+		}
+		steps, err := transaction.DecodeSteps(decoded.Steps, nil)
+		if err != nil {
+			return nil, err
+		}
+		for index := range steps {
+			if step := &steps[index]; step.Kind == transaction.StepPrepare {
+				intent, err := transaction.NewIntent(step.Attempt, &step.Prepare)
+				if err != nil {
+					return nil, err
+				}
+				intents = append(intents, intent)
+			}
+		}
+	}
+	return intents, nil
 }

@@ -3,16 +3,16 @@ package transactions
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/recordloss"
 	"github.com/puvela/twinkv/internal/storage/schema"
 	"github.com/puvela/twinkv/test/sim"
@@ -43,25 +43,32 @@ func TestRandomSalvagesAfterCrash(t *testing.T) {
 	}
 }
 
-// The salvage skips the home's prepare, so the protocol aborts the intent of the intact shard.
-func TestKnownIssueSalvageDropsUnlistedPartInIntactShard(t *testing.T) {
+// The salvage skips one prepare, so the protocol aborts the intents of the intact shards.
+func TestSalvageListsAbortedPartsOfIntactShards(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
-		d := newDisaster(t, c)
-		fee, note := d.flushFeeCounter(), d.makeNote(1, "note", "paid")
-		transfer := d.startWrite(fee, note)
-		for range 10_000 {
-			if transfer.response == nil {
-				d.RunFor(10 * time.Microsecond)
-			}
-		}
-		require.NotNil(t, transfer.response)
-		require.Equal(t, command.CodeOK, transfer.response.Code)
-		require.Equal(t, command.StatusApplied, transfer.response.Result.Status)
-		loss := d.crashAndSalvage(fee.Key)
-		isPresent, isListed := d.readNote(1, "note") == "paid", loss.ContainsRecord(recordloss.MakeKey(recordloss.KindUnwritten, note.Key))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isPresent || isListed, "acknowledged key=%q", note.Key) })
-	})
+	for name, feeIndex := range map[string]int{"damaged home": 0, "damaged participant": 1} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
+				d := newDisaster(t, c)
+				fee, notes := d.flushFeeCounter(), []command.Write{d.makeNote(1, "note", "paid"), d.makeNote(2, "note", "paid")}
+				transfer := d.startWrite(slices.Insert(slices.Clone(notes), feeIndex, fee)...)
+				for range 10_000 {
+					if transfer.response == nil {
+						d.RunFor(10 * time.Microsecond)
+					}
+				}
+				require.NotNil(t, transfer.response)
+				require.Equal(t, command.CodeOK, transfer.response.Code)
+				require.Equal(t, command.StatusApplied, transfer.response.Result.Status)
+				loss := d.crashAndSalvage(fee.Key)
+				for index, note := range notes {
+					require.Empty(t, d.readNote(base.ShardID(index+1), "note"))
+					require.True(t, loss.ContainsRecord(recordloss.MakeKey(recordloss.KindUnwritten, note.Key)), "acknowledged key=%q", note.Key)
+					require.False(t, loss.ContainsRecord(recordloss.MakeKey(recordloss.KindUnwritten, d.makeKey(base.ShardID(index+1), "other"))))
+				}
+			})
+		})
+	}
 }
 
 // flushFeeCounter returns an addition to a flushed counter of salvagedShard. No later write is flushed.
@@ -92,7 +99,7 @@ func (d *disaster) runSalvageAfterCrash() {
 		requests = append(requests, d.startCountedRequest(fmt.Sprint("count-", index)))
 		d.RunFor(d.DrawDuration(0, sim.DrawItem(d.Cluster, []time.Duration{time.Millisecond, time.Millisecond, 10 * time.Millisecond})))
 	}
-	d.RunFor(d.DrawDuration(20*time.Millisecond, 300*time.Millisecond))
+	d.RunFor(d.DrawDuration(0, sim.DrawItem(d.Cluster, []time.Duration{3 * time.Millisecond, 300 * time.Millisecond}))) // A crash can precede a decision.
 	loss := d.crashAndSalvage(fee.Key)
 	for _, request := range requests {
 		d.checkCountedRequest(request, loss)
@@ -133,7 +140,7 @@ func (d *disaster) crashAndSalvage(damagedKey []byte) recordloss.Loss {
 	d.RunFor(sim.RepairRoundDuration)
 	d.WaitUntilSettled()
 	d.waitUntilForgotten()
-	return losses[0].Plan.Loss
+	return recordloss.Merge(append(slices.Collect(maps.Values(losses[0].AbortedParts)), losses[0].Plan.Loss)...)
 }
 
 func (d *disaster) checkCountedRequest(request countedRequest, loss recordloss.Loss) {
