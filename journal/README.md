@@ -122,6 +122,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Throughput of a restore](design/restore-throughput.md)
 - [Versions and request IDs after a restore](design/restore-versions.md)
 - [Nodes tell a retired store of its retirement](design/retirement-notice.md)
+- [A lease against retired nodes](design/serving-lease.md)
 - [Request IDs and transactions in a restore or a revert](design/rewinds.md)
 - [How far rollback detection goes](design/rollback-detection.md)
 - [One linear runbook, and commands that stop waiting](design/runbook-commands.md)

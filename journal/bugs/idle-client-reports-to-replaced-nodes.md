@@ -13,3 +13,8 @@
 **Test.** `TestStateReportReachesNodesThatOutdatedMapLacks`.
 
 **Cost.** No connection unless the map was outdated. A client that loses every node that it knows before the new map arrives cannot inform the new nodes. Go clients and proxies of earlier releases keep the fault until they are upgraded.
+
+## The primary site is lost before the map arrives
+
+A model-run independent test let the acknowledgment through, and not the map. A client without responses now asks for a newer map every 5 s (`TestIdleClientReportsStateToAddedNode`), at the cost of one handshake.
+Holding the acknowledgment until the map arrives was rejected: it would fail writes at each switch to async, and a report may not arrive anyway. The operator's evidence stays the basis of the verdict.

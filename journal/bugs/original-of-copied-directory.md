@@ -15,9 +15,25 @@ The original then finds the copy's sequence, and counts as rolled back. The arbi
 | Cluster name and node ID | Two clusters of one name on a host, or a duplicate process, would write to one record |
 | The addresses alone | An upgrade or a change of addresses would count as a reboot |
 
-**What remains.** A copy on another host, or with both another path and other addresses, leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors' disks and memory
-are the same as after a plain stop. No verdict can differ between the two, and the plain stop must give `no-data-loss`.
-
 **Test.** `TestWatermarkCoversCopiesOfDataDirectory`.
 
 **Cost.** `RUNTIME_DIRECTORY` must support hard links.
+
+## Copies on other hosts
+
+Such a copy leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors are the same as after a plain stop, so that stop must not give `no-data-loss` either.
+
+**Fix.** The fence records whether every node that answers has restarted since it last served, and none is a primary node with a verified disk. The disks then count as those of rebooted nodes, unless one node
+served after the stop time. The watermark keeps the last time at which its node served.
+
+| Rejected option | Reason |
+|---|---|
+| Trust the disks if the stop time is within their leases | The simulator moves a site, writes and loses both sites within one lease |
+| Distrust each restarted node | One running node witnesses all copies, so that would only cost verdicts |
+| The copy marks its original | It cannot reach that directory |
+
+**What remains.** The only running survivor was cut off from both the primary site and the copies. It then counts as a witness, but has seen nothing.
+
+**Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
+
+**Cost.** After a restart of all secondary nodes before the fence, `no-data-loss` needs an earlier stop time or `--confirm-disks-intact`.

@@ -1,7 +1,5 @@
 # A resolved addition expires with an earlier value
 
-**Open.**
-
 - **Found by** `TestRandomInterleavingsBesideRevertsResolveInTheirOrder`, with a short `ttl`.
 - **Symptom.** The old site put 7 with a `ttl`, expired the key, and recreated it with an addition of 10. Both became conflicts. `resolve --apply` reports both as `applied`,
   and the key is 17 and then absent, instead of 10. The simulator shows that for a multi-tag and a single-tag addition, in one call and in two consecutive calls.
@@ -9,7 +7,10 @@
 - **Cause.** No export has an expiry, so the resolution of the put stores the value again, for its exported `ttl`. A resolved addition adds to the current value and keeps its expiry.
   `apply` detects this from the addition's `HadTTL` (`checkExpiredCounters`, `readCounter`), because it knows that no client has changed the key. A resolution omits that check:
   the current value may be a client's, whose amount and expiry it must keep. A resolved put has a new version, like a client's, so the shard cannot distinguish the two.
-- **Test.** `TestKnownIssueResolvedAdditionExpiresWithEarlierValue`.
+- **Fix.** The shard leaves the conflict open as `counter_expiring` if the addition built on no value with a `ttl`, and the current value's `expires_at` precedes the entry's time. That needs no record and no read.
+  The shard does not delete the value, because a wrong clock would then expire a client's key early. Such a clock can only miss the case, or refuse until the key has expired.
+- **Test.** `TestResolvedAdditionWaitsForExpiryOfEarlierValue`.
+- **Cost.** A second `resolve`, after the key has expired or been deleted.
 
 ## Rejected prototypes
 
@@ -22,4 +23,3 @@
 
 - The shard records which dropped write gave a key its expiry, and removes that value before a later addition that read no `ttl`. That needs a new record and a cluster version gate,
   in the commands and in the intents. It also needs the original order of the two writes, because an operator may resolve a later put first, and the work list has one version for all shards of a multi-tag transaction.
-- The resolver leaves an addition open while the `expires_at` of the current value has passed. That needs a read before each addition and a new outcome, and a wrong wall clock defeats it.

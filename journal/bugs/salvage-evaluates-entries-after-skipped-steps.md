@@ -22,7 +22,11 @@ A model-run independent test found each of these.
 
 **The retry of a skipped transfer of `apply` was `request_id_reused`,** and so `not-applied`, although the other shard had its part. Its record had the fingerprint of the attempt, and now has the client's, from the exported header (`TestSalvageFailsRetryOfSkippedReappliedPart`).
 
-## Open
+## Parts in intact shards
 
-A model-run independent test acknowledged a transfer just before the crash. The salvage skipped its prepare, so the protocol aborted the intact shard's part, which no listing has (`TestKnownIssueSalvageDropsUnlistedPartInIntactShard`). Version 5 does the same.
-The damaged shard does not know the other shards' keys. A fix needs the skipped attempts in the plan, which is a new format, and a listing that reads their intents from those shards. That was not built.
+A model-run independent test acknowledged a transfer just before the crash. The salvage skipped its prepare, so the protocol aborted the intact shard's part, which no listing had.
+
+The damaged shard does not know those keys, but the other shards keep their intents while it is stopped. The estimate now returns the skipped prepares, and the command reads the intents of the home and of its participants.
+The token covers them. A shard that it cannot read has all its keys listed. The plan's format is unchanged, so the audit log has only the damaged shard's keys.
+
+`TestSalvageListsAbortedPartsOfIntactShards` damages the home and a participant. `TestRandomSalvagesAfterCrash` used to wait 20 ms before its crash, and so never preceded a decision.

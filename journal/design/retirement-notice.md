@@ -22,4 +22,4 @@ Waiting for the voter's full timeout was tried first. It also prevented the appe
 
 They get no notice. So a pause of 2.8 s also ends a node's serving deadline, until [a process that has not paused answers its query](controller-recovery.md).
 
-Nodes that never paused, and reach only each other and a client, still serve it. They cannot tell that from a link outage without controllers, so the runbook requires that they stay off.
+Nodes that never paused, and reach only each other and a client, served it until the [serving lease](serving-lease.md).

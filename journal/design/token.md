@@ -49,6 +49,8 @@ Other shards learn of a forced recovery with their node's next topology.
 
 ## What remains for callers without a token
 
+From cluster version 6 on, a forwarder [dates a call by its connection](../bugs/retransmitted-write-outlives-rejection.md). This section describes version 5.
+
 A forwarder dates a call by its arrival. It also notices a pause of its own process of 500 ms or more, and dates the calls of the next 500 ms by the start of that pause, or by their connection if that is later.
 The first version lacked the connection's time, and refused a new caller just after the pause.
 

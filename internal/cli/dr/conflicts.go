@@ -164,7 +164,8 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	if err == nil && failureCount > 0 {
 		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,
 			fmt.Errorf("--%s has failed for %d of %d conflicts%s", verb, failureCount, len(items),
-				explainChangedCounters(resolved)+explainRestoredAdditions(resolved)+explainUnknownValues(resolved)+explainUnknownPresence(resolved)))
+				explainChangedCounters(resolved)+explainExpiringCounters(resolved)+
+					explainRestoredAdditions(resolved)+explainUnknownValues(resolved)+explainUnknownPresence(resolved)))
 	}
 	return errors.Join(explainRecoveryError(err), flags.PrintResult(command, result, func(t *cmdutil.Table) {
 		t.AddRow("ID", "OUTCOME")
@@ -182,6 +183,15 @@ func explainChangedCounters(resolved []reconcile.ResolvedItem) string {
 	}
 	return fmt.Sprintf("; %s means that the exported sum of a counter would overwrite the additions since the promotion, so nothing of that transaction is written: "+
 		"compare the values with `twinkv dr conflicts list %s`, repeat the transaction in the application, and --discard it", reconcile.OutcomeCounterChanged, resolved[index].ID)
+}
+
+// explainExpiringCounters is explainChangedCounters for reconcile.OutcomeCounterExpiring.
+func explainExpiringCounters(resolved []reconcile.ResolvedItem) string {
+	if !slices.ContainsFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomeCounterExpiring }) {
+		return ""
+	}
+	return fmt.Sprintf("; %s means that an addition would expire with a value whose expires_at has passed, so nothing of that transaction is written: "+
+		"delete that key or wait until it is absent, and repeat the command", reconcile.OutcomeCounterExpiring)
 }
 
 // explainRestoredAdditions is explainChangedCounters for reconcile.OutcomeRestored.

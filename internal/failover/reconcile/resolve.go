@@ -26,6 +26,8 @@ const (
 	OutcomeNotInteger Outcome = "not_integer"
 	// OutcomeCounterChanged means that a merged or removed transaction would replace a counter that may have been added to since.
 	OutcomeCounterChanged Outcome = "counter_changed"
+	// OutcomeCounterExpiring means that an addition would build on a value that is past its expiry, and that the old site had removed.
+	OutcomeCounterExpiring Outcome = "counter_expiring"
 	// OutcomeValueUnknown means that the conflict has ReasonValueUnknown, or that the export does not tell whether an addition had its own ttl.
 	OutcomeValueUnknown Outcome = "value_unknown"
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
@@ -199,7 +201,8 @@ func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 }
 
 var failedOutcomes = []Outcome{
-	OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeValueUnknown, OutcomeRetried, OutcomePartsMissing, OutcomeRestored, OutcomePossiblyApplied,
+	OutcomeOutOfBounds, OutcomeNotInteger, OutcomeCounterChanged, OutcomeCounterExpiring, OutcomeValueUnknown, OutcomeRetried,
+	OutcomePartsMissing, OutcomeRestored, OutcomePossiblyApplied,
 }
 
 var outcomesByState = map[reapply.ItemState]Outcome{reapply.ItemApplied: OutcomeAlreadyApplied, reapply.ItemDiscarded: OutcomeAlreadyDiscarded}
@@ -221,6 +224,8 @@ func (r *resolver) convertToOutcome(item *WorkItem, result command.Result) (Outc
 		return OutcomeNotInteger, nil
 	case command.StatusCounterChanged:
 		return OutcomeCounterChanged, nil
+	case command.StatusCounterExpired:
+		return OutcomeCounterExpiring, nil
 	case command.StatusValueUnknown:
 		return OutcomeValueUnknown, nil
 	case command.StatusRequestIDReused:

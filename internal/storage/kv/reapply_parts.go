@@ -212,6 +212,7 @@ func (s *reapplyShard) describeContext(index base.LogIndex) reapply.Context {
 	clock := &s.handle.clock
 	context := reapply.Context{
 		LastGeneration: computeEndedGeneration(s.term), Epoch: s.batch.epoch, Version: base.ComputeVersion(s.term, index),
+		UnixMs:             int64(s.batch.entry.Time) * 1000,
 		HasExpiredRequests: clock.hasExpiredPeriod(), HasExpiringKeys: clock.expiry.isStarted(),
 	}
 	if clock.lastTerm != 0 {

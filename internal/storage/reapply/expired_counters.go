@@ -43,6 +43,34 @@ func (t *Transaction) checkExpiredCounters(part *command.Reapplication) (conflic
 	return conflict{}, nil
 }
 
+// checkExpiringCounters finds, in a resolution, an addition that did not build on a value with a ttl, although the current value is past
+// its expires_at. That value is about to be removed, together with the sum. It may be a client's, so only its ttl may remove it.
+func (t *Transaction) checkExpiringCounters(part *command.Reapplication) (conflict, error) {
+	if !t.context.HasExpiringKeys {
+		return conflict{}, nil
+	}
+	for _, index := range command.ListStoredCounterWrites(part.Writes) {
+		write := &part.Writes[index]
+		if write.HadTTL || !t.header.IsMultiTag() && mayHaveAddedToExpiringValue(write) {
+			continue
+		}
+		current, err := t.shard.ReadValue(write.Key)
+		if err != nil {
+			return conflict{}, err
+		}
+		if current.Expiry.Deadline != 0 && current.Expiry.ExpiresAt <= t.context.UnixMs {
+			return conflict{command.StatusCounterExpired, index}, nil
+		}
+	}
+	return conflict{}, nil
+}
+
+// mayHaveAddedToExpiringValue takes an addition of a transaction with one tag, whose Expiry is that of the sum.
+func mayHaveAddedToExpiringValue(write *command.ExportedWrite) bool {
+	sum, _ := command.ParseCounter(write.Value)
+	return write.Expiry.IsSet() && (write.ExpiryOrigin != command.ExpiryOfCommand || sum != write.Delta.Amount)
+}
+
 // expireCounter executes command.ReapplyExpireCounter. It checks the part again, because another run may have replaced the value.
 func (t *Transaction) expireCounter() (command.Result, error) {
 	result, err := t.CheckPart(t.header)

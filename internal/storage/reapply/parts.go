@@ -130,8 +130,11 @@ func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, e
 		if t.isUnsafeToRepeat(part) {
 			return conflict{status: command.StatusPresenceUnknown}, nil
 		}
-		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil || t.header.OverridesRejection {
+		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil {
 			return restored, err
+		}
+		if expiring, err := t.checkExpiringCounters(part); expiring.isSet() || err != nil || t.header.OverridesRejection {
+			return expiring, err
 		}
 		return t.checkRequests(part)
 	}

@@ -48,6 +48,8 @@ type Context struct {
 	Epoch            base.Epoch
 	// Version is that of the entry.
 	Version base.Version
+	// UnixMs is the entry's time, rounded down to a second, or zero.
+	UnixMs int64
 	// HasExpiredRequests is set if the shard may have forgotten a request ID, and HasExpiringKeys if it has had a ttl.
 	HasExpiredRequests, HasExpiringKeys bool
 }

@@ -271,6 +271,9 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if replaced, err := t.checkReplacedCounters(part); replaced.isSet() || err != nil {
 		return command.Result{Status: replaced.status, FailedCondition: replaced.writeIndex}, replaced.isSet(), err
 	}
+	if expiring, err := t.checkExpiringCounters(part); expiring.isSet() || err != nil {
+		return command.Result{Status: expiring.status, FailedCondition: expiring.writeIndex}, expiring.isSet(), err
+	}
 	sums, failure, err := t.computeSums(part, func(write *command.ExportedWrite) bool { return write.Delta != nil })
 	t.sums = sums
 	return command.Result{Status: failure.status, FailedCondition: failure.writeIndex}, failure.isSet(), err

@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -226,7 +224,7 @@ func TestRandomInterleavingsBesideRevertsResolveInTheirOrder(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
-				// TestKnownIssueResolvedAdditionExpiresWithEarlierValue covers shortTTL.
+				// TestResolvedAdditionWaitsForExpiryOfEarlierValue covers shortTTL.
 				r := &interleaving{newDisaster(t, c), map[string]base.Version{}, 0, []time.Duration{longTTL}}
 				var expected map[string]string
 				dropTransactions(r.disaster, promotion.PromoteOptions{}, func() {
@@ -244,22 +242,40 @@ func TestRandomInterleavingsBesideRevertsResolveInTheirOrder(t *testing.T) {
 	}
 }
 
-// The resolution of the put stores an expired value, which the shard deletes only after the resolution of the transfer has added to it.
-func TestKnownIssueResolvedAdditionExpiresWithEarlierValue(t *testing.T) {
-	runDisaster(t, func(d *disaster) {
-		put := d.makeNote(1, "balance", "7")
-		dropTransactions(d, promotion.PromoteOptions{}, func() {
-			put.Expiry = command.MakeExpiry(shortTTL, time.Time{})
-			d.commitWrites(put)
-			d.RunFor(2 * expiryTimeout)
-			d.commitTransfer(0, 1, 10)
-			require.Equal(t, "10", d.readNote(1, "balance"))
+// The resolution of the put stores an expired value again. The addition has followed its removal in the old site.
+func TestResolvedAdditionWaitsForExpiryOfEarlierValue(t *testing.T) {
+	t.Parallel()
+	for name, commitAddition := range map[string]func(d *disaster){
+		"several tags": func(d *disaster) { d.commitTransfer(0, 1, 10) },
+		"one tag":      func(d *disaster) { d.commitWrites(d.makeAddition(1, 10)) },
+		"own ttl": func(d *disaster) {
+			addition := d.makeAddition(1, 10)
+			addition.Expiry = command.MakeExpiry(longTTL, time.Time{})
+			d.commitWrites(addition)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				put := d.makeNote(1, "balance", "7")
+				var payerBalance string
+				dropTransactions(d, promotion.PromoteOptions{}, func() {
+					put.Expiry = command.MakeExpiry(shortTTL, time.Time{})
+					d.commitWrites(put)
+					d.RunFor(2 * expiryTimeout)
+					commitAddition(d)
+					require.Equal(t, "10", d.readNote(1, "balance"))
+					payerBalance = d.readNote(0, "balance")
+				})
+				d.commitWrites(d.makeNote(1, "balance", "0"))
+				require.NotEmpty(t, d.applyExports())
+				expected := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeCounterExpiring}
+				require.Equal(t, expected, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+				require.Equal(t, "100", d.readNote(0, "balance"))
+				d.RunFor(2 * expiryTimeout)
+				require.Equal(t, expected[:1], d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+				d.RunFor(2 * expiryTimeout)
+				require.Equal(t, []string{payerBalance, "10"}, []string{d.readNote(0, "balance"), d.readNote(1, "balance")})
+			})
 		})
-		d.commitWrites(d.makeNote(1, "balance", "0"))
-		require.NotEmpty(t, d.applyExports())
-		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, slices.Compact(d.resolveItems(command.ReapplyForce, d.listOpenItems()...)))
-		d.RunFor(2 * expiryTimeout)
-		require.Equal(t, "90", d.readNote(0, "balance"))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "10", d.readNote(1, "balance")) })
-	})
+	}
 }

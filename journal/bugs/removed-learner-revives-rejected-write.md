@@ -1,0 +1,22 @@
+# The log of a removed learner revived a rejected write
+
+**Found by** a model-labelled reading, and reproduced on real processes by a model-run independent test.
+
+**How it showed.** In async, a debit reached only the leader and the learner, which both failed. The learner was removed, and the retry was `not-applied`. A promotion without the current secondary members used the learner's log, and applied the debit.
+
+**Cause.** A rejection was final once the current members in the other site had confirmed the leader's term.
+
+**Fix.** The configuration that removes an unconfirmed member of the other site has a flag. Rejections outside sync are `outcome-unknown` for 20 minutes from that removal, or from the election of a leader that finds the flag.
+A retry cannot follow its first attempt by more. The leader clears the flag when it next plans a step after that.
+
+| Rejected option | Reason |
+|---|---|
+| Wait until most secondary nodes know of the removal of the node | A repair or a move also leaves such a log, on a node that stays promotable |
+| The promotion drops the unproven entries if a member is missing | After a link cut they include sync writes |
+| Keep the member until it confirms | A dead node would block its repair |
+
+**What remains.** A rejection in sync is final, and like a sync write it does not survive the loss of the primary site and both secondary replicas.
+
+**Test.** `TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner` and `TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired`.
+
+**Cost.** Those 20 minutes, in shards that changed their leader while a secondary member was away. One bit in a configuration, from cluster version 6 on.

@@ -1,0 +1,49 @@
+# A lease against retired nodes
+
+This analysis is model-labelled. The options were rejected by argument unless a test is named.
+
+## Problem
+
+Two voters that a partition hides from the operator are still a majority of their shard. After `dr recover`, they and the forced shard
+[both paid out one balance](../bugs/retired-nodes-acknowledge-writes.md). A [notice](retirement-notice.md) cannot reach them, so they must stop by themselves. But a cluster must also serve without its controllers.
+
+## Options
+
+| A node serves with a lease from | Result |
+|---|---|
+| The controller leader only | Complete, but the loss of two controllers stops the cluster |
+| That, or every member of the shard | Complete for `dr recover`. Without controllers, one dead node stops its shards, and one lost site all of them |
+| That, or a majority of the primary site | Two nodes are that majority in a site of two or three, which is the reproduction |
+| That, or a majority of each site | It stops a cluster that loses its controllers while it runs in one site |
+| **That, or more than half of the nodes that the controllers last heard** | Chosen. The leader sends that number with each grant |
+
+A node that reaches only a few peers would lose its lease and keep its leaderships, so a peer passes on the rest of its own grant. Only a grant of the controllers is passed on, because
+its holder has the current node table. The leader grants only within 1 s of a majority's acknowledgment, so a deposed one grants nothing for longer.
+
+## What no design avoids
+
+Take a set of nodes that must serve without controllers, such as the primary site after the loss of the other.
+
+| History | The set | The operator's side | Needed |
+|---|---|---|---|
+| A | Runs | Has failed | The set serves |
+| B | Runs behind a partition | Runs `dr recover` | One of the two does not serve |
+| C | Is destroyed | Runs `dr recover` | The recovery finishes |
+
+The set receives the same messages in A and B, and the command in B and C. A refusal in B is therefore also one in C, where the only way to finish is the operator's statement that the nodes are dead. The command already requires that.
+So each set that serves without controllers depends on that statement. The lease shrinks those sets from any two voters to most of the running nodes (`TestLimitRetiredMajorityOfNodesServes`).
+A promoted site that has yet to hear a controller needs no lease, because a promotion needs no controller.
+
+## What the wait broke
+
+The retirement starts the repairs, which used to follow the forced entry by milliseconds.
+
+- A third voter copied the data during the wait, and the first survey still planned it as a log-only second voter. The shard was forced without one (`TestRandomRecoveries`, seed 12). The command now surveys again. It keeps the first proof of completeness, because the cluster can be in async by then.
+- A third voter that had missed its removal copied the data too, and was then no candidate at all (`TestNodeOfOutdatedThirdVoterHostsSecondVoter`). Its assignment now starts a copy only while it has a leader.
+
+`dr import` keeps its first plan.
+
+## Cost
+
+`dr recover` and `dr import` take 7.5 s longer. Without controllers, a link cut stops reads after 5 s, and in async also writes, unless the controllers had seen it. So does the loss of half of the running nodes.
+Each node then queries all others every 2 s. A request has no new work: the lease lowers a deadline that it already checked.
