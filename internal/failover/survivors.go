@@ -109,10 +109,10 @@ func (v *ClusterView) IsDiskProven(node NodeResponse) bool {
 }
 
 // HasWitness reports whether a node has answered that would have seen copies of the secondary site's disks run on other hosts: one
-// that has served since its start, or one of the primary site with a verified disk. The watermark of a host shows no such copy.
+// that has not been stopped since it served, or one of the primary site with a verified disk. The watermark of a host shows no such copy.
 func (v *ClusterView) HasWitness() bool {
 	return slices.ContainsFunc(v.ListIntact(0, 1), func(node NodeResponse) bool {
-		return node.State.Admitted || node.Site == v.PrimarySite && node.State.DiskCurrent
+		return node.State.Uninterrupted || node.Site == v.PrimarySite && node.State.DiskCurrent
 	})
 }
 

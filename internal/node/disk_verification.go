@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/alarm"
@@ -107,10 +108,25 @@ func (n *Node) adoptPromotedDisk() {
 	}
 }
 
+// maxRestartDuration is too short to copy a data directory, run the copy on another host and lose it.
+const maxRestartDuration = 2 * timing.FailoverInterval
+
+// isUninterrupted reports whether this host has run the node since it last served, except for brief restarts.
+func (n *Node) isUninterrupted() bool {
+	interruption := n.environment.GetWallTime().Sub(time.Unix(0, n.verification.watermark.GetRunningUnixNs()))
+	return n.isAdmitted || interruption.Abs() < maxRestartDuration
+}
+
+// recordRunningTime runs in every tick.
+func (n *Node) recordRunningTime() {
+	if n.isUninterrupted() {
+		n.verification.watermark.MarkRunning(n.environment.GetWallTime())
+	}
+}
+
 // advanceVerification runs in every tick of a serving node.
 func (n *Node) advanceVerification() {
 	v := &n.verification
-	v.watermark.MarkServed(n.environment.GetWallTime())
 	if v.servingAt == 0 {
 		v.servingAt = n.now
 		if !v.IsVerified && !v.isNewDisk {

@@ -200,6 +200,7 @@ func (n *Node) runTick() {
 	n.updateServing()
 	n.published.isInSync.Store(n.identity.StateID.GetMode() == base.ModeSync)
 	n.detectFailures(delay)
+	n.recordRunningTime()
 	if n.isServing {
 		n.advanceVerification()
 	}

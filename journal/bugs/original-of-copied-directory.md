@@ -23,12 +23,13 @@ The original then finds the copy's sequence, and counts as rolled back. The arbi
 
 Such a copy leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors are the same as after a plain stop, so that stop must not give `no-data-loss` either.
 
-**Fix.** The fence records whether every node that answers has restarted since it last served, and none is a primary node with a verified disk. The disks then count as those of rebooted nodes, unless one node
-served after the stop time. The watermark keeps the last time at which its node served.
+**Fix.** The fence records whether every node that answers has been stopped for over 2 s since it last served, and none is a primary node with a verified disk. The disks then count as those of rebooted nodes, unless one node
+ran until after the stop time. The watermark keeps the time until which its node has run without such a stop.
 
 | Rejected option | Reason |
 |---|---|
 | Trust the disks if the stop time is within their leases | The simulator moves a site, writes and loses both sites within one lease |
+| Count a restart of any duration | A crash of all processes then cost the verdict and the consistent promotion, which four tests require |
 | Distrust each restarted node | One running node witnesses all copies, so that would only cost verdicts |
 | The copy marks its original | It cannot reach that directory |
 
@@ -36,4 +37,4 @@ served after the stop time. The watermark keeps the last time at which its node 
 
 **Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
 
-**Cost.** After a restart of all secondary nodes before the fence, `no-data-loss` needs an earlier stop time or `--confirm-disks-intact`.
+**Cost.** After such a stop of all secondary nodes before the fence, `no-data-loss` needs an earlier stop time or `--confirm-disks-intact`.

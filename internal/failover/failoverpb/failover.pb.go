@@ -1904,8 +1904,10 @@ type NodeState struct {
 	InLaterPrimarySite bool `protobuf:"varint,191,opt,name=in_later_primary_site,json=inLaterPrimarySite,proto3" json:"in_later_primary_site,omitempty"`
 	// The stores that are admitted and not retired in the node's copy of the controllers' state.
 	AdmittedStores []uint32 `protobuf:"varint,200,rep,packed,name=admitted_stores,json=admittedStores,proto3" json:"admitted_stores,omitempty"`
-	// The last wall time at which this or an earlier process of this boot served, or zero.
-	ServedUnixNs  int64 `protobuf:"varint,270,opt,name=served_unix_ns,json=servedUnixNs,proto3" json:"served_unix_ns,omitempty"`
+	// Whether the host has run the node since it last served, except for brief restarts.
+	Uninterrupted bool `protobuf:"varint,270,opt,name=uninterrupted,proto3" json:"uninterrupted,omitempty"`
+	// The last wall time of this boot at which uninterrupted held, or zero.
+	RunningUnixNs int64 `protobuf:"varint,271,opt,name=running_unix_ns,json=runningUnixNs,proto3" json:"running_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2185,9 +2187,16 @@ func (x *NodeState) GetAdmittedStores() []uint32 {
 	return nil
 }
 
-func (x *NodeState) GetServedUnixNs() int64 {
+func (x *NodeState) GetUninterrupted() bool {
 	if x != nil {
-		return x.ServedUnixNs
+		return x.Uninterrupted
+	}
+	return false
+}
+
+func (x *NodeState) GetRunningUnixNs() int64 {
+	if x != nil {
+		return x.RunningUnixNs
 	}
 	return 0
 }
@@ -2918,7 +2927,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12)\n" +
-	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\x92\f\n" +
+	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\xbb\f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -2963,7 +2972,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\xbe\x01 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x15in_later_primary_site\x18\xbf\x01 \x01(\bR\x12inLaterPrimarySite\x12(\n" +
 	"\x0fadmitted_stores\x18\xc8\x01 \x03(\rR\x0eadmittedStores\x12%\n" +
-	"\x0eserved_unix_ns\x18\x8e\x02 \x01(\x03R\fservedUnixNs\"\xe8\x01\n" +
+	"\runinterrupted\x18\x8e\x02 \x01(\bR\runinterrupted\x12'\n" +
+	"\x0frunning_unix_ns\x18\x8f\x02 \x01(\x03R\rrunningUnixNs\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +

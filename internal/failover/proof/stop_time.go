@@ -59,7 +59,7 @@ func roundStopTime(stoppedAt time.Time) time.Time {
 	return stoppedAt
 }
 
-// hasStoppedBeforeRestart reports whether a survivor still served after the stop time. It would have seen the copies that the
+// hasStoppedBeforeRestart reports whether a survivor still ran after the stop time. It would have seen the copies that the
 // primary site had admitted by then.
 func (e *evidence) hasStoppedBeforeRestart() bool {
 	if e.fence.PrimaryStoppedAt == nil {
@@ -67,7 +67,7 @@ func (e *evidence) hasStoppedBeforeRestart() bool {
 	}
 	latestStop := roundStopTime(e.fence.PrimaryStoppedAt.AsTime()).Add(e.clockMargin + time.Duration(e.fence.ClockOffsetMs)*time.Millisecond)
 	return slices.ContainsFunc(e.survivors, func(state *failoverpb.NodeState) bool {
-		return state.DiskCurrent && state.ServedUnixNs > latestStop.UnixNano()
+		return state.DiskCurrent && state.RunningUnixNs > latestStop.UnixNano()
 	})
 }
 

@@ -37,8 +37,8 @@ type Record struct {
 	sequence    atomic.Uint64
 	// isVerified is set once the disk is known to hold all that any earlier process promised.
 	isVerified atomic.Bool
-	// servedUnixNs is the last wall time at which an admitted process ran, or zero. A restart keeps it.
-	servedUnixNs atomic.Int64
+	// runningUnixNs is the last argument of MarkRunning, or zero. A restart keeps it.
+	runningUnixNs atomic.Int64
 }
 
 // Map returns the Record in the file at path, which it creates if necessary. The mapping lasts until the
@@ -71,7 +71,7 @@ func Map(path string) (*Record, error) {
 	record := (*Record)(unsafe.Pointer(unsafe.SliceData(memory)))
 	if bootHash := xxhash.Sum64(bootID); record.bootHash.Load() != bootHash {
 		record.diskID.Store(0)
-		record.servedUnixNs.Store(0)
+		record.runningUnixNs.Store(0)
 		record.bootHash.Store(bootHash)
 	}
 	return record, nil
@@ -102,8 +102,8 @@ func (r *Record) SetSequence(sequence base.LogSequence) { r.sequence.Store(uint6
 // MarkVerified records that the running process has verified its disk.
 func (r *Record) MarkVerified() { r.isVerified.Store(true) }
 
-// MarkServed records that an admitted process was running at wallTime.
-func (r *Record) MarkServed(wallTime time.Time) { r.servedUnixNs.Store(wallTime.UnixNano()) }
+// MarkRunning records that no copy can have replaced the node on this host before wallTime.
+func (r *Record) MarkRunning(wallTime time.Time) { r.runningUnixNs.Store(wallTime.UnixNano()) }
 
-// GetServedUnixNs returns the last argument of MarkServed in this boot, or zero.
-func (r *Record) GetServedUnixNs() int64 { return r.servedUnixNs.Load() }
+// GetRunningUnixNs returns the last argument of MarkRunning in this boot, or zero.
+func (r *Record) GetRunningUnixNs() int64 { return r.runningUnixNs.Load() }

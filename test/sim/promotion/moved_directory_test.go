@@ -68,6 +68,7 @@ func TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation(t *testing.T) {
 				for _, p := range c.GetSite(simtest.West) {
 					p.Kill()
 				}
+				c.RunFor(3 * time.Second)
 				sim.MakeGroupStart(c.GetSite(simtest.West))()
 				c.RunFor(time.Second)
 				require.Equal(t, isFencedFirst, planPromotion(c, t, byStateID, false).Verdict == verdict.NoDataLoss)
