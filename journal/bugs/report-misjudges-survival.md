@@ -12,3 +12,9 @@ secondary disks are the same whether the old site kept an unproven entry or repl
 **Test.** `TestRandomPaymentsReturnOnce` checks the rule for each acknowledged payment.
 
 **Cost.** An application reads a key for each undecided write.
+
+## Every dropped transfer was undecided
+
+The rule above called a transfer undecided whenever one of its versions was not retained, because an earlier attempt might have all its prepares. That attempt needs an intent in each shard at the end of the retained log.
+The survey now reports the shards that have none, and no unapplied step, as `transactions_settled`. A part that is not retained there is absent (`TestReportDecidesDroppedTransfer`, and the rule of `TestRandomPaymentsReturnOnce`).
+Shards that the disaster caught within a transaction stay undecided: the report would need the request ID of each intent, and the outcome that the promoted site decides only later.

@@ -990,9 +990,12 @@ type AffectedShard struct {
 	// Set if the retained writes survive only on damaged replicas. A write in retained_versions may then be unreadable.
 	Damaged bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// In a ShardRecoveryReport: set if the retained log is proven to have every acknowledged write.
-	Complete      bool `protobuf:"varint,71,opt,name=complete,proto3" json:"complete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Complete bool `protobuf:"varint,71,opt,name=complete,proto3" json:"complete,omitempty"`
+	// In a PromotionReport: set if the retained log leaves no attempt of a multi-tag transaction open, so that the shard
+	// writes no part whose version is not in retained_versions.
+	TransactionsSettled bool `protobuf:"varint,72,opt,name=transactions_settled,json=transactionsSettled,proto3" json:"transactions_settled,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
@@ -1105,6 +1108,13 @@ func (x *AffectedShard) GetDamaged() bool {
 func (x *AffectedShard) GetComplete() bool {
 	if x != nil {
 		return x.Complete
+	}
+	return false
+}
+
+func (x *AffectedShard) GetTransactionsSettled() bool {
+	if x != nil {
+		return x.TransactionsSettled
 	}
 	return false
 }
@@ -1395,7 +1405,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\x84\x05\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb7\x05\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1409,7 +1419,8 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\x14removed_version_gaps\x18\n" +
 	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGaps\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12\x1a\n" +
-	"\bcomplete\x18G \x01(\bR\bcompleteB\x18\n" +
+	"\bcomplete\x18G \x01(\bR\bcomplete\x121\n" +
+	"\x14transactions_settled\x18H \x01(\bR\x13transactionsSettledB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\xc0\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +

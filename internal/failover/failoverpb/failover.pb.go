@@ -1747,8 +1747,10 @@ type ReplicaEpochs struct {
 	Damaged bool `protobuf:"varint,70,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Whether the log has had a step of a transaction across shards.
 	HasTransactions bool `protobuf:"varint,80,opt,name=has_transactions,json=hasTransactions,proto3" json:"has_transactions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether the applied state has no intent, and no later entry has a step.
+	TransactionsSettled bool `protobuf:"varint,81,opt,name=transactions_settled,json=transactionsSettled,proto3" json:"transactions_settled,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaEpochs) Reset() {
@@ -1840,6 +1842,13 @@ func (x *ReplicaEpochs) GetDamaged() bool {
 func (x *ReplicaEpochs) GetHasTransactions() bool {
 	if x != nil {
 		return x.HasTransactions
+	}
+	return false
+}
+
+func (x *ReplicaEpochs) GetTransactionsSettled() bool {
+	if x != nil {
+		return x.TransactionsSettled
 	}
 	return false
 }
@@ -2917,7 +2926,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
 	"\fEmptyReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xb2\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xe5\x02\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2927,7 +2936,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12&\n" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12)\n" +
-	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactionsJ\x04\b\x1f\x10 \"\xbb\f\n" +
+	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
+	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettledJ\x04\b\x1f\x10 \"\xbb\f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

@@ -48,6 +48,9 @@ func AssessSurvivors(
 // ComputeVerdict returns the verdict's part of a report. successors names further missing members by shard.
 func (a *Assessment) ComputeVerdict(successors map[uint32][]string) *twinkvv1.PromotionReport {
 	report := a.facts.computeVerdict(a.logsByShard, a.view.GetNodeName)
+	for _, shard := range report.Shards {
+		shard.TransactionsSettled = a.survey.chosen[shard.Shard].GetTransactionsSettled()
+	}
 	nameMissingSuccessors(report, successors)
 	a.facts.nameUnlistedMembers(report, a.logsByShard, a.survey, a.view.GetNodeName)
 	return report

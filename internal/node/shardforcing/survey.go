@@ -54,7 +54,9 @@ func (d *Driver) describeEpochs(r Replica, asyncID base.StateID) *failoverpb.Rep
 	}
 	unapplied := r.ListUnappliedEntries(&state)
 	summary, _ := d.Store.GetTransactionSummary(r.GetShard())
-	epochs.HasTransactions = summary.IsUsed || slices.ContainsFunc(unapplied, intents.HasSteps)
+	hasUnappliedSteps := slices.ContainsFunc(unapplied, intents.HasSteps)
+	epochs.HasTransactions = summary.IsUsed || hasUnappliedSteps
+	epochs.TransactionsSettled = summary.IntentCount == 0 && !hasUnappliedSteps && !epochs.Damaged
 	epochs.Recovered = uint64(findRecoveredEpoch(&state, unapplied))
 	for _, entry := range unapplied {
 		// The step of a job writes with the epoch of its commit.

@@ -61,7 +61,7 @@ func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 	versions := version.Range{Min: version.V4, Max: version.V5} // From version.V6 on, the serving lease prevents that append.
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		for _, p := range c.Processes {
+		for _, p := range c.GetSite(simtest.West) { // The promotion needs the new binary there.
 			p.StopGracefully()
 			p.Versions = version.GetSupported()
 			p.Start()

@@ -196,7 +196,7 @@ func decideSurvival(report *twinkvv1.PromotionReport, p *payment) (hasSurvived, 
 		return true, !report.LaterStatesPossiblyMissing
 	}
 	parts, isRetained, hasTail := slices.Collect(p.response.Result.Parts.IterateParts()), true, false
-	isMultiTag := len(parts) > 0
+	isMultiTag, absentCount := len(parts) > 0, 0
 	if !isMultiTag {
 		parts = []command.Part{{Shard: p.request.Shard, Version: p.response.Result.Version}}
 	}
@@ -206,8 +206,15 @@ func decideSurvival(report *twinkvv1.PromotionReport, p *payment) (hasSurvived, 
 			return false, false
 		}
 		shard := report.Shards[index]
-		isRetained = isRetained && sim.ContainsVersion(&command.Response{Result: command.Result{Version: part.Version}}, shard.RetainedVersions...)
+		isPartRetained := sim.ContainsVersion(&command.Response{Result: command.Result{Version: part.Version}}, shard.RetainedVersions...)
+		if !isPartRetained && shard.TransactionsSettled {
+			absentCount++
+		}
+		isRetained = isRetained && isPartRetained
 		hasTail = hasTail || shard.GetLastRetainedVersion() > shard.GetLastCommittedVersion()
+	}
+	if isMultiTag && (absentCount == len(parts) || absentCount > 0 && report.Consistent) {
+		return false, true
 	}
 	if isMultiTag {
 		return true, isRetained && !hasTail

@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -30,8 +28,7 @@ func TestRetainedTransferIsNotCountedAsDropped(t *testing.T) {
 	})
 }
 
-// The versions of the acknowledgment are not retained, but the promoted site could have finished an earlier attempt.
-func TestKnownIssueReportLeavesDroppedTransferUndecided(t *testing.T) {
+func TestReportDecidesDroppedTransfer(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		var transfer *call
 		dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -42,8 +39,19 @@ func TestKnownIssueReportLeavesDroppedTransferUndecided(t *testing.T) {
 		report := d.ReadPlan().Report
 		require.Contains(t, report.PossiblyMissingStateIds, uint64(transfer.response.StateID))
 		hasSurvived, isDecided := decideSurvival(report, &payment{call: transfer})
-		require.False(t, isDecided && hasSurvived)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDecided, "the report does not decide the transfer") })
+		require.True(t, isDecided)
+		require.False(t, hasSurvived)
+	})
+}
+
+// The promoted site finishes the attempt, which could also be an earlier one of an acknowledged request.
+func TestReportShowsOpenAttempt(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.crashDuringTransfer(transaction.StepDecide)
+		d.promoteWithoutEvidence()
+		for _, shard := range d.ReadPlan().Report.Shards {
+			require.Equal(t, shard.Shard > 1, shard.TransactionsSettled, "shard=%d", shard.Shard)
+		}
 	})
 }
 
