@@ -61,12 +61,6 @@ func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 	versions := version.Range{Min: version.V4, Max: version.V5} // From version.V6 on, the serving lease prevents that append.
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		for _, p := range c.GetSite(simtest.West) { // The promotion needs the new binary there.
-			p.StopGracefully()
-			p.Versions = version.GetSupported()
-			p.Start()
-			c.WaitUntilSettled()
-		}
 		c.HasChangedNodes = true
 		u, layout := &simtest.UnevenCluster{Cluster: c, T: t, Removals: sim.RemovalRecorder{}}, c.GetLayout(0)
 		leader, voter, learner := layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter], layout[topology.SlotLearner]
@@ -102,6 +96,12 @@ func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 
 		u.FencePrimary()
 		c.Network.Filter = nil
+		for _, p := range c.GetSite(simtest.West) { // The promotion needs the new binary.
+			p.StopGracefully()
+			p.Versions = version.GetSupported()
+			p.Start()
+		}
+		c.RunFor(time.Second)
 		report, err := u.PromoteConsistently(promotion.PromoteOptions{})
 		require.NoError(t, err)
 		require.True(t, report.Consistent)
