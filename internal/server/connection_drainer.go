@@ -62,7 +62,7 @@ func (d *connectionDrainer) checkToken(clients clientSource) {
 	}
 	for connection, idleSince := range d.httpIdleSince {
 		if now.Sub(idleSince) >= minDrainedIdleTime {
-			go connection.Close()
+			go func() { _ = connection.Close() }()
 		}
 	}
 }

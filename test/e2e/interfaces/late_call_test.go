@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -29,6 +30,8 @@ func TestPausedProxyAppliesNoRejectedWriteAfterPromotion(t *testing.T) {
 	defer grpcConnection.Close()
 	require.NoError(t, getError(twinkvv1.NewKVClient(grpcConnection).Get(f.Context, &twinkvv1.GetRequest{Key: []byte("grpc")})))
 	require.NoError(t, proxy.Process.Signal(syscall.SIGSTOP))
+	// On a busy machine, the other threads run until the one that takes the signal is scheduled.
+	require.NoError(t, unix.Waitid(unix.P_PID, proxy.Process.Pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil))
 	resumeProxy := func() { require.NoError(t, proxy.Process.Signal(syscall.SIGCONT)) }
 	defer resumeProxy()
 	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
