@@ -4,12 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -52,6 +55,23 @@ func TestReportShowsOpenAttempt(t *testing.T) {
 		for _, shard := range d.ReadPlan().Report.Shards {
 			require.Equal(t, shard.Shard > 1, shard.TransactionsSettled, "shard=%d", shard.Shard)
 		}
+	})
+}
+
+// Both shards have intents at the end of their retained logs. The report does not say that those belong to another request.
+func TestKnownIssueReportLeavesTransferBesideOpenAttemptUndecided(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.crashDuringTransfer(transaction.StepDecide)
+		d.promoteWithoutEvidence()
+		report := d.ReadPlan().Report
+		var parts []command.Part
+		for _, shard := range report.Shards[:2] {
+			parts = append(parts, command.Part{Shard: base.ShardID(shard.Shard), Version: base.Version(shard.GetLastRetainedVersion() + 1)})
+		}
+		dropped := &command.Response{StateID: base.StateID(report.PossiblyMissingStateIds[0]), Result: command.Result{Parts: command.MakeParts(parts...)}}
+		hasSurvived, isDecided := decideSurvival(report, &payment{call: &call{response: dropped}})
+		require.False(t, isDecided && hasSurvived)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDecided, "the report does not decide the transfer") })
 	})
 }
 
