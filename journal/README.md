@@ -113,6 +113,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The speed of `apply`](design/apply-speed.md)
 - [Reconcile restores whole transactions, however late](design/reconcile-whole-transactions.md)
 - [Each write crosses the link once](design/relay.md)
+- [The cost of a removal](design/removal-cost.md)
 - [Removing a large shard's writes](design/removal-in-steps.md)
 - [Removed writes stay in the shard](design/removed-writes.md)
 - [The export of removed writes is a pipeline](design/removed-writes-export.md)

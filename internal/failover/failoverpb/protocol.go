@@ -56,3 +56,7 @@ func (p *RemovedPart) ComputeSize() (size int) {
 	}
 	return size
 }
+
+// SurveyPageCount bounds the total size of the removed writes that a promotion reads before its plan, in pages. Of the
+// remaining shards it reads only the first version, so the time until the plan does not grow with the removed writes.
+const SurveyPageCount = 4

@@ -31,7 +31,7 @@ type ReadChanges struct {
 	CountOnly bool `protobuf:"varint,3,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	// The node reads no further cursor once its pages have this total size.
 	TotalSize uint32 `protobuf:"varint,5,opt,name=total_size,json=totalSize,proto3" json:"total_size,omitempty"`
-	// Requests pages without writes, which take constant time and cannot be continued.
+	// Requests pages without writes, which read only the list of changes and cannot be continued.
 	StartOnly     bool `protobuf:"varint,6,opt,name=start_only,json=startOnly,proto3" json:"start_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -201,7 +201,7 @@ type ChangePage struct {
 	FirstReappliedVersion uint64 `protobuf:"varint,11,opt,name=first_reapplied_version,json=firstReappliedVersion,proto3" json:"first_reapplied_version,omitempty"`
 	// `dr reconcile apply` has decided a transaction from the cursor's epoch on. Otherwise no page has first_reapplied_version.
 	HasReapplication bool `protobuf:"varint,12,opt,name=has_reapplication,json=hasReapplication,proto3" json:"has_reapplication,omitempty"`
-	// kv.RemovalPage.Size.
+	// kv.RemovalPage.Size. With start_only, the keySize of kv.Store.ReadRemovalStart.
 	Size uint64 `protobuf:"varint,13,opt,name=size,proto3" json:"size,omitempty"`
 	// kv.RemovalStart.LastCommandTime. A binary that supports no cluster version above 5 omits it.
 	LastCommandTime uint32 `protobuf:"varint,14,opt,name=last_command_time,json=lastCommandTime,proto3" json:"last_command_time,omitempty"`

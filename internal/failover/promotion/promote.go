@@ -55,7 +55,7 @@ type PromoteOptions struct {
 	OnPhaseEnd func(name string, duration time.Duration)
 	// WaitForRetry must be set with Exports; see RemovedWritesOptions.
 	WaitForRetry func(failureCount int) bool
-	// RemovalPageSize is the size of removed writes from which a shard is large; see also surveyPageCount.
+	// RemovalPageSize is the size of removed writes from which a shard is large; see also failoverpb.SurveyPageCount.
 	// The default is MaxRemovalPageSize.
 	RemovalPageSize int
 }

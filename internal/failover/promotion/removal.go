@@ -17,12 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/proof"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
-	"github.com/puvela/twinkv/internal/storage/kv"
 )
-
-// surveyPageCount bounds the total size of the removed writes that a promotion reads before its plan, in pages. Of the
-// remaining shards it reads only the first version, so the time until the plan does not grow with the removed writes.
-const surveyPageCount = 4
 
 // errUnreadable reports a page of removed writes that no retry at the same replica can read.
 var errUnreadable = errors.New("the chosen replica is damaged or lacks the history")
@@ -97,12 +92,12 @@ func (r *removalReader) getPageSize() uint64 {
 func (r *removalReader) canDeferExport() bool { return !r.options.DryRun && r.options.Exports != nil }
 
 func (r *removalReader) hasReachedLimit() bool {
-	return r.canDeferExport() && r.totalSize >= surveyPageCount*r.getPageSize()
+	return r.canDeferExport() && r.totalSize >= failoverpb.SurveyPageCount*r.getPageSize()
 }
 
 // surveyRemovals reads the writes that the promotion will remove, counts them in summary, and returns the removals that
 // have any. Except in a dry run it also exports them, which saves reading them twice, unless they exceed the
-// limit of a shard or that of surveyPageCount.
+// limit of a shard or that of failoverpb.SurveyPageCount.
 func surveyRemovals(
 	c *failover.Coordinator, view *failover.ClusterView, survivors []failover.NodeResponse, removals []*shardRemoval, summary *twinkvv1.Removal, options PromoteOptions,
 ) (_ []*shardRemoval, err error) {
@@ -190,32 +185,24 @@ func (r *removalReader) readRemovals(removals []*shardRemoval) error {
 	return nil
 }
 
-// readStartsIfLarge returns no page unless the number of removed entries alone reaches the limit. Any write that is read before
-// the plan would then only delay it. One page has writes all the same, because a key count of zero says that none is removed.
+// readStartsIfLarge returns no page unless the removed keys alone reach the limit. Any write that is read before the plan would
+// then only delay it. The smallest removal is counted all the same, because a key count of zero says that no write is removed.
 func (r *removalReader) readStartsIfLarge(removals []*shardRemoval, removalsByShard map[uint32]*shardRemoval) ([]*failoverpb.ChangePage, error) {
 	pages, err := r.readPages(r.nodes, removals, true)
-	countEntries := func(page *failoverpb.ChangePage) uint64 {
-		if page.FirstVersion == 0 {
-			return 0
-		}
-		return (removalsByShard[page.Shard].cursor.LastVersion-page.FirstVersion)%base.VersionsPerTerm + 1
-	}
-	var entryCount uint64
+	var keySize uint64
 	for _, page := range pages {
-		entryCount += countEntries(page)
+		keySize += page.Size
 	}
-	if err != nil || entryCount*kv.RemovalItemSize < surveyPageCount*r.getPageSize() {
+	if err != nil || keySize < failoverpb.SurveyPageCount*r.getPageSize() {
 		return nil, err
 	}
-	slices.SortStableFunc(pages, func(a, b *failoverpb.ChangePage) int { return cmp.Compare(countEntries(a), countEntries(b)) })
-	index := slices.IndexFunc(pages, func(page *failoverpb.ChangePage) bool {
-		return countEntries(page) >= entryCount/uint64(len(pages)) && page.FirstVersion != 0
-	})
+	slices.SortStableFunc(pages, func(a, b *failoverpb.ChangePage) int { return cmp.Compare(a.Size, b.Size) })
+	index := slices.IndexFunc(pages, func(page *failoverpb.ChangePage) bool { return page.Size > 0 })
 	counted, err := r.readPages(r.nodes, []*shardRemoval{removalsByShard[pages[index].Shard]}, false)
-	if err != nil || counted[0].GetKeyCount() == 0 || counted[0].Damaged {
+	if err != nil || counted[0].GetKeyCount() == 0 {
 		return nil, err
 	}
-	pages[index], r.totalSize = counted[0], entryCount*kv.RemovalItemSize
+	pages[index], r.totalSize = counted[0], keySize
 	return pages, nil
 }
 
@@ -225,7 +212,7 @@ func (r *removalReader) readPages(nodes []failover.NodeResponse, removals []*sha
 		PageSize: uint32(r.getPageSize()), TotalSize: failoverpb.MaxRemovalPageSize, CountOnly: r.export == nil, StartOnly: isStartOnly,
 	}
 	if r.canDeferExport() {
-		step.TotalSize = uint32(surveyPageCount * r.getPageSize() / uint64(len(nodes)))
+		step.TotalSize = uint32(failoverpb.SurveyPageCount * r.getPageSize() / uint64(len(nodes)))
 	}
 	for _, removal := range removals {
 		last := removal.choice.Log.GetLastID()

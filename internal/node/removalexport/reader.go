@@ -138,7 +138,7 @@ func (r *Reader) ExpireSessions(now env.Instant) {
 	})
 }
 
-// readChangePages returns a page for each of the first sessions, until their total size reaches request.TotalSize.
+// readChangePages returns a page for each of the first sessions, until their writes reach request.TotalSize.
 func readChangePages(
 	store *kv.Store, request *failoverpb.ReadChanges, sessions []*removalSession,
 ) (pages []*failoverpb.ChangePage, err error) {
@@ -149,7 +149,7 @@ func readChangePages(
 		}
 	}
 	maxTotalSize := min(max(uint64(request.TotalSize), 1), failoverpb.MaxRemovalPageSize)
-	for totalSize := uint64(0); len(pages) < len(sessions) && totalSize < maxTotalSize; {
+	for totalSize := uint64(0); len(pages) < len(sessions) && (totalSize < maxTotalSize || request.StartOnly); {
 		session := sessions[len(pages)]
 		page, err := session.readPage(overlay, request)
 		// HistoryStart exceeds the surveyed one if an unapplied entry overwrites an unreadable value, or if the disk has
@@ -166,8 +166,10 @@ func readChangePages(
 
 func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadChanges) (_ *failoverpb.ChangePage, err error) {
 	if request.StartOnly && s.reader == nil {
-		start, err := overlay.ReadRemovalStart(s.shard, s.unapplied, s.epoch)
-		return s.makePage(start, start.FirstVersion != 0), err
+		start, keySize, err := overlay.ReadRemovalStart(s.shard, s.unapplied, s.epoch, failoverpb.SurveyPageCount*int(request.PageSize))
+		page := s.makePage(start, start.FirstVersion != 0)
+		page.Size = uint64(keySize)
+		return page, err
 	}
 	if s.reader == nil {
 		if s.reader, err = overlay.OpenRemoval(s.shard, s.unapplied, s.epoch, s.lastVersion); err != nil {

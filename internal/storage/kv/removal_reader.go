@@ -101,19 +101,25 @@ func (s *Store) OpenRemoval(
 	return reader, nil
 }
 
-// ReadRemovalStart returns the RemovalStart of OpenRemoval, and reads no value and no request ID of the removed writes.
-func (s *Store) ReadRemovalStart(shard base.ShardID, unapplied []raft.Entry, epoch base.Epoch) (RemovalStart, error) {
+// ReadRemovalStart returns the RemovalStart of OpenRemoval, and reads no value and no request ID of the removed writes. keySize is
+// what their keys add to the RemovalPage.Size, if none is written twice in an epoch. It counts no further than maxSize.
+func (s *Store) ReadRemovalStart(shard base.ShardID, unapplied []raft.Entry, epoch base.Epoch, maxSize int) (start RemovalStart, keySize int, _ error) {
 	image, err := s.openAppliedView(shard, unapplied)
 	if err != nil {
-		return RemovalStart{}, err
+		return start, 0, err
 	}
 	units, err := openUnitReader(image, epoch, 0)
 	if err != nil {
-		return RemovalStart{}, err
+		return start, 0, err
 	}
-	start := makeRemovalStart(image, units)
+	start = makeRemovalStart(image, units)
 	start.HasReapplication = image.mayHaveDecisionFrom(epoch)
-	return start, nil
+	for next, found := units.next, units.hasMore(); found && keySize < maxSize; next, found, err = units.changes.readNext() {
+		if next.kind == changeWrite && len(next.key) > 0 {
+			keySize += RemovalItemSize + len(next.key)
+		}
+	}
+	return start, keySize, err
 }
 
 // makeRemovalStart omits HasReapplication.

@@ -34,7 +34,7 @@
 // # Large removals
 //
 // "dr promote" writes the export after it has started the shards if the removed writes exceed 8 MiB in one shard or 32 MiB in
-// total, where each key and each request ID counts for 256 bytes more. If the number of removed entries alone shows that, it reads
+// total, where each key and each request ID counts for 256 bytes more. If the removed keys alone exceed the total, it reads
 // only one shard before the plan. The report lists the shards that it has not counted in
 // removal.large_shards. Only the dry run counts all keys, and finds unknown damage in advance. A replica with known damage is
 // read completely before anything is promoted.

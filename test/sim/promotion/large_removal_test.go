@@ -277,8 +277,8 @@ func TestLockedLeaderNamesItself(t *testing.T) {
 	})
 }
 
-// The number of their entries shows that the export must follow the plan.
-func TestSurveyOfManyRemovedEntriesReadsOneShard(t *testing.T) {
+// Their keys alone show that the export must follow the plan.
+func TestSurveyOfManyRemovedKeysReadsOneShard(t *testing.T) {
 	t.Parallel()
 	const shardCount, pageSize = 48, 1 << 10
 	simtest.RunScenario(t, sim.Options{ShardCount: shardCount, CheckpointSize: 1 << 20}, func(c *sim.Cluster) {
