@@ -44,7 +44,7 @@ func (f *fixture) writeRetainedRequests() {
 func (f *fixture) writePayments() {
 	if f.paymentDuration > 0 {
 		f.T.Logf("%d writes follow the snapshot", f.runLoads(f.paymentDuration,
-			[]string{"--workload", "payment-lifecycle", "--rate", "20000"}, []string{"--workload", "transfers", "--rate", "2400"}))
+			[]string{"--workload", "payment-lifecycle", "--rate", "10000"}, []string{"--workload", "transfers", "--rate", "1200"}))
 	}
 }
 
@@ -61,10 +61,10 @@ func (f *fixture) readNodeCPUSeconds() (total float64) {
 	return total
 }
 
-// BenchmarkBusyCluster needs -benchtime 1x. It is a tenth of a site with 20,000 shards after 10 minutes at 224,000 writes/s, and
+// BenchmarkBusyCluster needs -benchtime 1x. It is a twentieth of a site with 20,000 shards after 10 minutes at 224,000 writes/s, and
 // has a hot account. The times are from the start of the command to the first write of each shard.
 func BenchmarkBusyCluster(b *testing.B) {
-	f := prepareRemoval(b, workload{keyCount: 1, valueSize: 100, shardCount: 2000, retainedWriteCount: 10_000_000, paymentDuration: 25 * time.Second})
+	f := prepareRemoval(b, workload{keyCount: 1, valueSize: 100, shardCount: 1000, retainedWriteCount: 6_000_000, paymentDuration: 25 * time.Second})
 	keys := append(slices.Clone(f.otherKeys), f.prefix)
 	stalls, failures := make([]time.Duration, len(keys)), make([]error, len(keys))
 	start, startCPUSeconds := time.Now(), f.readNodeCPUSeconds()
