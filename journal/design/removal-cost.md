@@ -71,7 +71,16 @@ would save the rest, but a slow node of that site may be the only evidence of a 
 
 ## Result
 
-RESULT
+`BenchmarkBusyCluster`: four promoted nodes, 1,000 shards, 6 million request IDs, and 265,000 writes after the snapshot. The data was in memory, and the nodes shared 12 cores on a
+machine with a load average of 148 to 208. The binaries ran alternately. The export was that of the release in both.
+
+| From the start of `dr promote` | dc4230ee | After |
+|---|---|---|
+| The first shard serves | 5.1, 3.4 and 2.4 s | 0.64, 0.61 and 0.63 s |
+| Half of them | 14.2, 9.8 and 6.1 s | 3.0, 2.7 and 2.3 s |
+| The last | 28.7, 16.2 and 10.5 s | 5.2, 4.9 and 3.9 s |
+| CPU time of the site until then | 37.9, 33.8 and 28.2 s | 14.4, 16.6 and 14.0 s |
+| Peak memory of a node | 482, 471 and 483 MiB | 492, 482 and 464 MiB |
 
 ## What remains
 
