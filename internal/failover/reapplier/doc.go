@@ -19,7 +19,7 @@
 // # Restores and reverts
 //
 // Their transactions in different shards are the jobs of one JobGroup, which locks those shards from the validation until the
-// installation. A run reads its files twice more for each. If one shard has merged two of them, the others do too.
+// installation. A run reads its files once more for each, or twice if it exceeds 32 MiB. If one shard has merged two of them, the others do too.
 //
 // # Conflict reasons
 //

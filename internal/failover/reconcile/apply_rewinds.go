@@ -68,6 +68,36 @@ func (c *rewindCommit) refuseWithheldMember(reason Reason) {
 	}
 }
 
+// memberCache keeps the members of one rewind from the pass of the segment before it, which does not change them.
+type memberCache struct {
+	// members is nil once size exceeds maxWindowSize.
+	members []*Transaction
+	size    int
+}
+
+func (c *memberCache) addMember(t *Transaction) {
+	const transactionOverhead = 1 << 10
+	c.members, c.size = append(c.members, t), c.size+transactionOverhead+t.EstimateResidentSize()
+	if c.size > maxWindowSize || t.Pieces != nil { // The pieces may refer to other transactions in memory.
+		c.members, c.size = nil, maxWindowSize+1
+	}
+}
+
+// takeSequence empties c, and returns a sequence that has the members in their order. That is all if they did not fit.
+func (c *memberCache) takeSequence(all TransactionSequence) TransactionSequence {
+	taken := *c
+	if *c = (memberCache{}); taken.size > maxWindowSize {
+		return all
+	}
+	return func(yield func(*Transaction, error) bool) {
+		for _, member := range taken.members {
+			if !yield(member, nil) {
+				return
+			}
+		}
+	}
+}
+
 // decideRewind follows the segment before a rewind. It installs the members, or else leaves them to the next segment as conflicts.
 func (r *applyRun) decideRewind(transactions TransactionSequence) error {
 	if err := r.rewinds.refreshInstallations(r.segment, r.window.reapplier, listAvailableShards(r.promoted.affectedShards)); err != nil {

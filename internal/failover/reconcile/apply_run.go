@@ -27,13 +27,15 @@ type applyRun struct {
 	rewinds rewindSequence
 	segment int
 	commits map[*droppedRewind]*rewindCommit
+	// nextMembers are those of the rewind that follows segment.
+	nextMembers memberCache
 	// postponedReason, unless it is empty, is that of a rewind before segment.
 	postponedReason Reason
 	// firstRank is the lowest one of segment, and endRank exceeds all so far.
 	firstRank, endRank int
 }
 
-// applySegments passes over transactions once for each segment, and once for each rewind.
+// applySegments passes over transactions once for each segment, and once for each rewind that exceeds a memberCache.
 func (r *applyRun) applySegments(transactions TransactionSequence) error {
 	if len(r.rewinds) > 0 && slices.ContainsFunc(r.outlines, func(outline *exportOutline) bool { return outline != nil && outline.hasParts }) {
 		if err := r.rewinds.findBoundaries(transactions); err != nil {
@@ -44,7 +46,7 @@ func (r *applyRun) applySegments(transactions TransactionSequence) error {
 		if err := r.applySegment(transactions); err != nil || r.segment == len(r.rewinds) {
 			return err
 		}
-		if err := r.decideRewind(transactions); err != nil {
+		if err := r.decideRewind(r.nextMembers.takeSequence(transactions)); err != nil {
 			return err
 		}
 		r.previous, r.firstRank = nil, max(r.endRank, r.firstRank+1)
@@ -89,6 +91,9 @@ func (r *applyRun) addTransaction(t *Transaction) error {
 	r.previous, outline.lastEpoch = outline, max(outline.lastEpoch, t.Epoch)
 	switch segment := r.rewinds.findSegment(t.Shard, t.Version); {
 	case segment > r.segment && !t.Part.IsSet():
+		if r.rewinds.findRewind(t.Shard, t.Version) == r.rewinds[r.segment] {
+			r.nextMembers.addMember(t)
+		}
 		return r.addDeferred(t)
 	case segment < r.segment && !t.Part.IsSet(), r.followRewinds(t):
 		return nil

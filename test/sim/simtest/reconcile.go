@@ -35,6 +35,8 @@ type ReconciledShard struct {
 	EpochBatchSize int64
 	// PartSize is that option of TryApply.
 	PartSize int
+	// PassCount is the number of times that the last TryApply has read all transactions.
+	PassCount int
 }
 
 // ShardContents maps each key to its value and version.
@@ -162,7 +164,11 @@ func (s *ReconciledShard) TryApply(file []byte, isDryRun bool) (*reconcile.Apply
 	require.NoError(s.T, index.AddFile("export", bytes.NewReader(file)))
 	options := reconcile.ApplyOptions{DryRun: isDryRun, Outlines: index.IterateOutlines, IsLastPromotionSettled: s.IsLastPromotionSettled, WaitForRetry: s.WaitForLeaders}
 	options.PartSize = s.PartSize
-	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, index.IterateTransactions, options)
+	s.PassCount = 0
+	return reconcile.ApplyTransactions(s.NewCoordinator(s.BeforeStep), plan, func(yield func(*reconcile.Transaction, error) bool) {
+		s.PassCount++
+		index.IterateTransactions(yield)
+	}, options)
 }
 
 // ApplyExport returns the reasons of the conflicts. A dry run before, and a rerun after, must list the same transactions.

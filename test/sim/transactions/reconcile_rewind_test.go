@@ -164,6 +164,16 @@ func TestDroppedRevertReturnsInAllShardsAtOnce(t *testing.T) {
 	})
 }
 
+// One pass finds the boundaries, and one applies each of the two segments.
+func TestSmallRevertNeedsNoPassOfItsOwn(t *testing.T) {
+	runDroppedRewindTest(t, false, simtest.HeldPromotion, func(d *disaster) {
+		_, err := d.exports.TryApply(d.getExports(), false)
+		require.NoError(t, err)
+		require.LessOrEqual(t, d.exports.PassCount, 3)
+		d.requireBalances(100, 100, 100)
+	})
+}
+
 // The run stops at each of its requests in turn.
 func TestInterruptedApplyLeavesRevertInAllShardsOrNone(t *testing.T) {
 	runDroppedRewindTest(t, false, simtest.HeldPromotion, func(d *disaster) {
