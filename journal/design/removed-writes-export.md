@@ -35,3 +35,22 @@ A node has at most three requests in flight, because its participant queues only
 | Encrypted, s | 14.4, 12.7, 10.9 | 4.7, 4.3, 3.9 |
 | CPU time of the command, s | 7.9 to 9.6 | 5.4 to 5.7 |
 | CPU time of the nodes, s | 7.7 to 9.3 | 4.8 to 6.8 |
+
+Two further removals, at a load average of 108 to 141:
+
+| Removed writes | Figure | dc4230ee | Pipeline |
+|---|---|---|---|
+| 8,300 of 100 bytes in 64 shards (4 MB) | Plain, s | 0.43, 0.53, 0.47 | 0.24, 0.31, 0.38 |
+| | Encrypted, s | 0.33, 0.33, 0.44 | 0.42, 0.33, 0.28 |
+| 22,700 of 20 KB in 3 shards (0.6 GB) | Plain, s | 12.0, 10.4, 8.8 | 3.6, 3.5, 2.1 |
+| | Encrypted, s | 13.3, 10.9, 7.2 | 4.3, 3.6, 2.7 |
+| | Memory of the command, MiB | 85 to 88 | 234 to 275 |
+
+In all these runs the processes mostly waited for a processor, so the times show a ratio and no limit. On one cluster, the old and the new command wrote the same bytes for each of 1,666 shards.
+
+- **The command's changes alone**, against nodes that already omitted the record: 12.2 s before and 3.8 s after, in one run.
+- **The scan of a part's values** lowered the reading of a part from 62% to 51% of a node's samples. It also requests cold values concurrently, which tmpfs cannot show.
+- **`dr reconcile`** shares only the encoder. Its CPU time for 55 MB fell from 4.7 s to 4.4 s, in one run each.
+
+By the CPU time, 7.4 GB take 6 s on eight cores, and 15 nodes that apply writes provide them in 8 to 15 s. The disk of the operator's machine must then write 0.5 GB/s. This one wrote 0.32 GB/s.
+Neither that size, nor a round trip, nor the latency of writes beside the export was measured here.

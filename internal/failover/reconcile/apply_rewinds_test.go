@@ -18,7 +18,8 @@ func TestMemberCacheYieldsAllMembersOrReadsAgain(t *testing.T) {
 			cache.addMember(member)
 		}
 		var actual []*Transaction
-		for next := range cache.takeSequence(func(yield func(*Transaction, error) bool) { yield(reread, nil) }) {
+		for next, err := range cache.takeSequence(func(yield func(*Transaction, error) bool) { yield(reread, nil) }) {
+			require.NoError(t, err)
 			actual = append(actual, next)
 		}
 		require.True(t, slices.Equal(expected, actual), "count=%d", count)

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -171,6 +173,15 @@ func TestSmallRevertNeedsNoPassOfItsOwn(t *testing.T) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, d.exports.PassCount, 3)
 		d.requireBalances(100, 100, 100)
+	})
+}
+
+// Each segment parses the transactions of all others too.
+func TestKnownIssueApplyParsesExportForEachRevert(t *testing.T) {
+	runDroppedRewindTest(t, false, simtest.HeldPromotion, func(d *disaster) {
+		_, err := d.exports.TryApply(d.getExports(), false)
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 1, d.exports.PassCount) })
 	})
 }
 
