@@ -52,5 +52,8 @@ In all these runs the processes mostly waited for a processor, so the times show
 - **The scan of a part's values** lowered the reading of a part from 62% to 51% of a node's samples. It also requests cold values concurrently, which tmpfs cannot show.
 - **`dr reconcile`** shares only the encoder. Its CPU time for 55 MB fell from 4.7 s to 4.4 s, in one run each.
 
-By the CPU time, 7.4 GB take 6 s on eight cores, and 15 nodes that apply writes provide them in 8 to 15 s. The disk of the operator's machine must then write 0.5 GB/s. This one wrote 0.32 GB/s.
-Neither that size, nor a round trip, nor the latency of writes beside the export was measured here.
+By the CPU time, 7.4 GB take 6 s on eight cores, and the budgets of 15 nodes that apply writes allow them in 8 to 15 s. The disk of the operator's machine must then write 0.5 GB/s. This one wrote 0.32 GB/s.
+Neither that size nor a round trip was measured here.
+
+One run had 3,000 writes/s beside an export of 0.59 GB from four nodes, with all processes on the same overloaded cores. The export took 6.6 s instead of 2.2 s, and write p99 was 18.8 ms instead of 9.4 and 11.6 ms.
+That is about 17 MiB/s for each node, half of the lowest budget. Whether the load of the machine or an uneven spread of the replicas caused that was not examined.
