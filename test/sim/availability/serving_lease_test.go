@@ -2,11 +2,13 @@ package availability
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -20,20 +22,23 @@ import (
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
-// partitionedCaller reaches none of the isolated nodes.
+// partitionedCaller reaches none of the isolated nodes. Those calls fail at once, so that no probe outlasts a lease.
 type partitionedCaller struct {
 	failover.Caller
 	isolated []*sim.Process
 }
 
 func (c partitionedCaller) CallNodes(nodes []topology.Node, request *failoverpb.Request, timeout time.Duration) []failoverpb.Reply {
-	nodes = slices.Clone(nodes)
+	isIsolated := func(node topology.Node) bool {
+		return slices.ContainsFunc(c.isolated, func(p *sim.Process) bool { return p.Spec.ID == node.ID })
+	}
+	replies := c.Caller.CallNodes(slices.DeleteFunc(slices.Clone(nodes), isIsolated), request, timeout)
 	for index, node := range nodes {
-		if slices.ContainsFunc(c.isolated, func(p *sim.Process) bool { return p.Spec.ID == node.ID }) {
-			nodes[index].Addresses.GRPC = "" // The simulation refuses that connection.
+		if isIsolated(node) {
+			replies = slices.Insert(replies, index, failoverpb.Reply{Err: syscall.EHOSTUNREACH})
 		}
 	}
-	return c.Caller.CallNodes(nodes, request, timeout)
+	return replies
 }
 
 func isolateProcesses(c *sim.Cluster, isolated []*sim.Process) {
@@ -56,7 +61,24 @@ func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Pr
 	for _, p := range isolated {
 		names = append(names, p.Spec.Name)
 	}
-	report, err := shardrecovery.RecoverShards(coordinator, c.MakeRecoverOptions(names...))
+	survivor := c.GetNodes()[slices.IndexFunc(c.GetNodes(), func(p *sim.Process) bool { return !slices.Contains(isolated, p) })]
+	callAdmin := func(request proto.Message) (response proto.Message, failure error) { // An isolated node would time out first.
+		isDone := false
+		survivor.SubmitAdmin(request, func(result proto.Message, err error) { isDone, response, failure = true, result, err })
+		c.WaitUntil("the response of the controllers", time.Minute, func() bool { return isDone })
+		return response, failure
+	}
+	options := c.MakeRecoverOptions(names...)
+	options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) error {
+		_, err := callAdmin(request)
+		return err
+	}
+	options.PlaceShards = func(request *twinkvv1.PlaceShardsRequest) (*twinkvv1.OperationResponse, error) {
+		response, err := callAdmin(request)
+		placed, _ := response.(*twinkvv1.OperationResponse)
+		return placed, err
+	}
+	report, err := shardrecovery.RecoverShards(coordinator, options)
 	require.NoError(t, err)
 	require.Len(t, report.Shards, 1)
 	for _, p := range isolated {
