@@ -105,7 +105,7 @@ func PromoteSecondary(c *failover.Coordinator, options PromoteOptions) (*twinkvv
 
 func attemptPromotion(c *failover.Coordinator, options PromoteOptions) (*twinkvv1.PromotionReport, error) {
 	endPhase := options.startPhase(c, "probe the nodes")
-	view, err := c.ProbeCluster()
+	view, err := probeAfterFence(c)
 	endPhase()
 	if err != nil {
 		return nil, err
