@@ -45,7 +45,7 @@ func TestPromotionDoesNotWaitAgainForFencedSite(t *testing.T) {
 		{"slow secondary node", time.Second, true, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			simtest.RunScenario(t, sim.Options{}, func(c *sim.Cluster) {
+			simtest.RunDisasterTest(t, func(c *sim.Cluster) {
 				_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
 				require.NoError(t, err)
 				c.RunFor(test.fenceAge)
