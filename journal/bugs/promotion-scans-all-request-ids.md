@@ -7,6 +7,6 @@
   Clients sent each probe of a locked shard to three replicas, so the refusals took the CPU from the removals.
 - **Fix.** See [the cost of a removal](../design/removal-cost.md).
 - **Tests.** kv: `TestRemovalReadsNoBlocksOfRetainedRequestIDs`, `TestRemovalMatchesFullScanOfRequests`. removaldriver: `TestRemovalsArePlannedOnAllLanes`.
-  Simulation: `TestSurveyOfManyRemovedKeysReadsOneShard`, `TestLockedLeaderNamesItself`. router: `TestLockedShardGetsFewProbes`. failover: `TestProbeWaitsOnceForSilentNodes`.
+  Simulation: `TestSurveyOfManyRemovedKeysReadsOneShard`, `TestLockedLeaderNamesItself`. router: `TestLockedShardGetsFewProbes`. failover: `TestProbeWaitsOnceForSilentNodes`, and in the simulation `TestPromotionDoesNotWaitAgainForFencedSite`.
 - **Elsewhere.** Incremental backups and `dr reconcile` read the request IDs from an epoch on, and now skip the same blocks.
 - **Cost.** 16 bytes of memory for each block of request IDs, and about 1% of a write's CPU time. The report of a large removal counts the keys of only one shard.
