@@ -45,3 +45,9 @@ A reapplied request ID or receipt takes about 10 to 20 bytes more. A reapplied p
 ## Left
 
 A shard cannot tell which receipts an `apply` of version 5 has stored. So a revert that a promotion of that version has dropped keeps the earlier conversion (`TestKnownIssueRevertWithoutPastEpochsRefusesEarlierRetries`).
+
+Of the last 200 new seeds of the random test, two failed:
+
+- A removal gives a reapplied transaction an ID of its own generation, and the log keeps the original one. A resolution ordered by that generation first, and executed a transfer after the revert that had removed it. It now compares with the revert of the same shard (`TestRemovedAndDroppedConflictsKeepTheirOrder`).
+  Open: in that seed, the resolution still refuses one repeated transfer as `possibly_applied`, and no directed test shows that.
+- Open: after a dropped resolution of three reverts had returned, the retry of an intact transfer got `partly_reverted`. The cause is unknown, and no directed test shows it.

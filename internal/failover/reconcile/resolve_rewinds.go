@@ -104,7 +104,10 @@ func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members
 		}
 		segment := rewinds.findSegment(item.Shard, item.Version)
 		if item.ID.Sequence != 0 { // Only its rank relates it to all shards.
-			isLater := func(rewind *droppedRewind) bool { return compareRanks(item, &members[rewind][0]) < 0 }
+			isLater := func(rewind *droppedRewind) bool { // A removal and a log give the items of two shards different generations.
+				index := slices.IndexFunc(members[rewind], func(member WorkItem) bool { return member.Shard == item.Shard })
+				return compareRanks(item, &members[rewind][max(index, 0)]) < 0
+			}
 			segment = (slices.IndexFunc(rewinds, isLater) + len(segments)) % len(segments)
 		}
 		var hashes []uint64

@@ -198,26 +198,39 @@ func TestDroppedFirstExecutionIsNoRetryOfSecond(t *testing.T) {
 	})
 }
 
-// Both exports list the transfer and the two reverts around it, each with the epochs of its own generation.
+// resolveTwiceDroppedReverts resolves two reverts with a transfer between them, after loseApply has taken their apply back.
+func (d *disaster) resolveTwiceDroppedReverts(loseApply transactionLoss) {
+	dropTransactions(d, simtest.HeldPromotion, func() {
+		target := d.createRevertTarget()
+		for range 2 {
+			d.commitTransfer(0, laggingShard, 10)
+			d.waitUntilForgotten()
+			d.commitRewind("", target)
+		}
+	})
+	firstExports := d.getExports()
+	d.rejoinOldSite()
+	loseApply(d, promotion.PromoteOptions{}, func() { require.Empty(d.t, d.applyExports()) })
+	d.exports.ResumeWrites()
+	d.commitWrites(d.makeNote(laggingShard, "unrelated", "1"))
+	require.NotEmpty(d.t, d.applyExports())
+	d.exports.IsLastPromotionSettled = true
+	require.NotEmpty(d.t, d.exports.ApplyExport(firstExports))
+	require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+}
+
+// Both exports list the conflicts, each with the epochs of its own generation.
 func TestConflictsOfTwoExportsKeepTheirOrder(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
-		dropTransactions(d, simtest.HeldPromotion, func() {
-			target := d.createRevertTarget()
-			for range 2 {
-				d.commitTransfer(0, 1, 10)
-				d.waitUntilForgotten()
-				d.commitRewind("", target)
-			}
-		})
-		firstExports := d.getExports()
-		d.rejoinOldSite()
-		dropTransactions(d, promotion.PromoteOptions{}, func() { require.Empty(t, d.applyExports()) })
-		d.exports.ResumeWrites()
-		d.commitWrites(d.makeNote(1, "unrelated", "1"))
-		require.NotEmpty(t, d.applyExports())
-		d.exports.IsLastPromotionSettled = true
-		require.NotEmpty(t, d.exports.ApplyExport(firstExports))
-		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		d.resolveTwiceDroppedReverts(dropTransactions)
+		d.requireBalances(100, 100, 100)
+	})
+}
+
+// A removed conflict has an ID of the second generation, and a dropped one its original ID.
+func TestRemovedAndDroppedConflictsKeepTheirOrder(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.resolveTwiceDroppedReverts(removeRewind)
 		d.requireBalances(100, 100, 100)
 	})
 }
