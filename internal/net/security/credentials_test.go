@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -85,9 +84,7 @@ func TestReloadKeepsTheLastValidFiles(t *testing.T) {
 
 // connectPair returns the client's side, and the error of its handshake.
 func connectPair(t *testing.T, server *security.Credentials, clientFiles security.Files) (*tls.Conn, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
+	listener, address := listenInMemory(t)
 	go func() {
 		if conn, err := server.WrapListener(listener).Accept(); err == nil {
 			defer conn.Close()
@@ -96,7 +93,8 @@ func connectPair(t *testing.T, server *security.Credentials, clientFiles securit
 	}()
 	client, err := security.LoadClient(clientFiles)
 	require.NoError(t, err)
-	return tls.Dial("tcp", listener.Addr().String(), client.GetConfigSource().MakeConfig(listener.Addr().String()))
+	conn := tls.Client(dialInMemory(t, address), client.GetConfigSource().MakeConfig(address))
+	return conn, conn.Handshake()
 }
 
 func TestClientCertificateCannotActAsAServer(t *testing.T) {
@@ -111,6 +109,10 @@ func TestClientCertificateCannotActAsAServer(t *testing.T) {
 }
 
 func TestConnectionEndsWhenItsCertificateExpires(t *testing.T) {
+	runInSimulatedTime(t, checkConnectionEndsAtExpiry)
+}
+
+func checkConnectionEndsAtExpiry(t *testing.T) {
 	cluster, authority := createCluster(t)
 	server, err := ca.LoadNode(cluster, &cluster.Nodes[0], discardLogger)
 	require.NoError(t, err)

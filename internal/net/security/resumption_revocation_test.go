@@ -23,16 +23,14 @@ const (
 )
 
 // connectPeers returns both ends of a connection and their handshake errors, after the dialer has received its ticket.
-func connectPeers(t *testing.T, listener net.Listener, peers [2]*security.Credentials) (conns [2]*tls.Conn, errs [2]error) {
-	address := listener.Addr().String()
-	dialed, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	accepted, err := listener.Accept()
-	for err == nil && accepted.RemoteAddr().String() != dialed.LocalAddr().String() { // Another test may still dial this port.
-		_ = accepted.Close()
-		accepted, err = listener.Accept()
-	}
-	require.NoError(t, err)
+func connectPeers(t *testing.T, listener net.Listener, address string, peers [2]*security.Credentials) (conns [2]*tls.Conn, errs [2]error) {
+	acceptedConns := make(chan net.Conn, 1)
+	go func() {
+		conn, _ := listener.Accept() // Only the test's cleanup closes listener.
+		acceptedConns <- conn
+	}()
+	dialed := dialInMemory(t, address)
+	accepted := <-acceptedConns
 	conns[dialerIndex] = peers[dialerIndex].GetConfigSource().NewClientConn(dialed, address)
 	conns[acceptorIndex] = peers[acceptorIndex].NewServerConn(accepted)
 	var exchanges sync.WaitGroup
@@ -57,7 +55,7 @@ func TestResumedSessionRefusesInvalidPeer(t *testing.T) {
 		for _, expectedError := range []string{"has expired", "unknown authority"} {
 			t.Run(name+"/"+expectedError, func(t *testing.T) {
 				t.Parallel()
-				checkInvalidPeerIsRefused(t, verifierIndex, expectedError)
+				runInSimulatedTime(t, func(t *testing.T) { checkInvalidPeerIsRefused(t, verifierIndex, expectedError) })
 			})
 		}
 	}
@@ -83,13 +81,11 @@ func checkInvalidPeerIsRefused(t *testing.T, verifierIndex int, expectedError st
 	peerFiles := security.LocateFiles(peerDirectory, "west-1")
 	peers[1-verifierIndex], err = security.LoadServer(peerFiles, security.RoleNode, cluster.Name, nil, discardLogger)
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
+	listener, address := listenInMemory(t)
 
 	var resumed *tls.Conn
 	for _, expectedResumed := range []bool{false, true, true} {
-		conns, errs := connectPeers(t, listener, peers)
+		conns, errs := connectPeers(t, listener, address, peers)
 		require.Zero(t, errs)
 		resumed = conns[verifierIndex]
 		require.Equal(t, expectedResumed, resumed.ConnectionState().DidResume)
@@ -107,7 +103,7 @@ func checkInvalidPeerIsRefused(t *testing.T, verifierIndex int, expectedError st
 	_, err = resumed.Read(make([]byte, 1))
 	require.ErrorContains(t, err, `the certificate of name="west-1" is no longer valid`)
 	for range 2 { // The dialer keeps its ticket after a failed handshake.
-		_, errs := connectPeers(t, listener, peers)
+		_, errs := connectPeers(t, listener, address, peers)
 		require.ErrorContains(t, errs[verifierIndex], expectedError)
 	}
 }

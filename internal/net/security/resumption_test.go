@@ -17,10 +17,8 @@ import (
 
 // startNameServer answers each connection with the name in the caller's certificate.
 func startNameServer(t testing.TB, server *security.Credentials) (address string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener, address := listenInMemory(t)
 	listener = server.WrapListener(listener)
-	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			if conn.(*tls.Conn).Handshake() == nil {
@@ -29,14 +27,12 @@ func startNameServer(t testing.TB, server *security.Credentials) (address string
 			_ = conn.Close()
 		}
 	}()
-	return listener.Addr().String()
+	return address
 }
 
 // fetchCallerName returns an empty name if the handshake fails.
 func fetchCallerName(t testing.TB, source security.ConfigSource, address string) (name string, isResumed bool) {
-	socket, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	conn := source.NewClientConn(socket, address)
+	conn := source.NewClientConn(dialInMemory(t, address), address)
 	defer conn.Close()
 	answer, _ := io.ReadAll(conn)
 	return string(answer), conn.ConnectionState().DidResume
@@ -46,48 +42,52 @@ func TestSessionResumesUntilCertificateIsInvalid(t *testing.T) {
 	for _, cause := range []string{"expiry", "retired authority"} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
-			cluster, authority := createCluster(t)
-			node, directory := &cluster.Nodes[0], cluster.Security.CertificateDirectory
-			server, err := ca.LoadNode(cluster, node, discardLogger)
-			require.NoError(t, err)
-			expiresAt, files := time.Now().Add(time.Hour), security.LocateFiles(directory, "west-1")
-			if cause == "expiry" {
-				expiresAt = time.Now().Add(4 * time.Second)
-			}
-			require.NoError(t, authority.IssueCertificate("west-1", security.RoleNode, node.ListHosts(), expiresAt))
-			dialer, err := security.LoadServer(files, security.RoleNode, cluster.Name, nil, discardLogger)
-			require.NoError(t, err)
-			// The dialer never reads its files again, and so keeps its ticket.
-			tlsConfig, address := dialer.GetConfigSource()(), startNameServer(t, server)
-			source := security.ConfigSource(func() *tls.Config { return tlsConfig })
-			for _, expectedResumed := range []bool{false, true, true} {
-				name, isResumed := fetchCallerName(t, source, address)
-				require.Equal(t, "west-1", name)
-				require.Equal(t, expectedResumed, isResumed)
-
-				closed, _ := net.Pipe()
-				require.NoError(t, closed.Close())
-				require.Error(t, source.NewClientConn(closed, address).Handshake())
-			}
-
-			if cause == "expiry" {
-				time.Sleep(time.Until(expiresAt))
-			} else {
-				require.NoError(t, os.Remove(files.Certificate))
-				require.NoError(t, os.Remove(security.LocateFiles(directory, config.DefaultIdentity).Certificate))
-				authority, err = ca.CreateAuthority(directory, cluster.Name)
-				require.NoError(t, err)
-				require.NoError(t, authority.IssueCertificate(node.Name, security.RoleNode, node.ListHosts(), expiresAt))
-				require.NoError(t, authority.RetireOthers())
-				require.Eventually(t, func() bool {
-					_, isResumed := fetchCallerName(t, source, address)
-					return !isResumed
-				}, time.Minute, 50*time.Millisecond)
-			}
-			name, _ := fetchCallerName(t, source, address)
-			require.Empty(t, name)
+			runInSimulatedTime(t, func(t *testing.T) { checkSessionResumption(t, cause) })
 		})
 	}
+}
+
+func checkSessionResumption(t *testing.T, cause string) {
+	cluster, authority := createCluster(t)
+	node, directory := &cluster.Nodes[0], cluster.Security.CertificateDirectory
+	server, err := ca.LoadNode(cluster, node, discardLogger)
+	require.NoError(t, err)
+	expiresAt, files := time.Now().Add(time.Hour), security.LocateFiles(directory, "west-1")
+	if cause == "expiry" {
+		expiresAt = time.Now().Add(4 * time.Second)
+	}
+	require.NoError(t, authority.IssueCertificate("west-1", security.RoleNode, node.ListHosts(), expiresAt))
+	dialer, err := security.LoadServer(files, security.RoleNode, cluster.Name, nil, discardLogger)
+	require.NoError(t, err)
+	// The dialer never reads its files again, and so keeps its ticket.
+	tlsConfig, address := dialer.GetConfigSource()(), startNameServer(t, server)
+	source := security.ConfigSource(func() *tls.Config { return tlsConfig })
+	for _, expectedResumed := range []bool{false, true, true} {
+		name, isResumed := fetchCallerName(t, source, address)
+		require.Equal(t, "west-1", name)
+		require.Equal(t, expectedResumed, isResumed)
+
+		closed, _ := net.Pipe()
+		require.NoError(t, closed.Close())
+		require.Error(t, source.NewClientConn(closed, address).Handshake())
+	}
+
+	if cause == "expiry" {
+		time.Sleep(time.Until(expiresAt) + time.Nanosecond)
+	} else {
+		require.NoError(t, os.Remove(files.Certificate))
+		require.NoError(t, os.Remove(security.LocateFiles(directory, config.DefaultIdentity).Certificate))
+		authority, err = ca.CreateAuthority(directory, cluster.Name)
+		require.NoError(t, err)
+		require.NoError(t, authority.IssueCertificate(node.Name, security.RoleNode, node.ListHosts(), expiresAt))
+		require.NoError(t, authority.RetireOthers())
+		require.Eventually(t, func() bool {
+			_, isResumed := fetchCallerName(t, source, address)
+			return !isResumed
+		}, time.Minute, 50*time.Millisecond)
+	}
+	name, _ := fetchCallerName(t, source, address)
+	require.Empty(t, name)
 }
 
 // BenchmarkHandshake times both sides of a connection. Run it with -cpu 1.

@@ -65,7 +65,8 @@ func TestDialerClosesAndRefusesConnectionToRevokedServer(t *testing.T) {
 	source, address := dialer.GetConfigSource(), startUncheckedServer(t, revoked)
 	connections := dialEachProtocol(t, source, address)
 	for _, conn := range connections { // This fails on a closed connection.
-		require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+		_, err := conn.Write([]byte("value"))
+		require.NoError(t, err)
 	}
 
 	dialer.RevokeNames([]string{cluster.Nodes[0].Name})
@@ -73,8 +74,7 @@ func TestDialerClosesAndRefusesConnectionToRevokedServer(t *testing.T) {
 		_, err := conn.Read(make([]byte, 1))
 		require.ErrorContains(t, err, `name="east-1" is revoked`)
 	}
-	dialed, err := net.Dial("tcp", address)
-	require.NoError(t, err)
+	dialed := dialInMemory(t, address)
 	defer dialed.Close()
 	require.ErrorContains(t, source.NewClientConn(dialed, address).Handshake(), `name="east-1" is revoked`)
 }
@@ -91,8 +91,7 @@ func TestGRPCDialerAcceptsOnlyExpectedServerRole(t *testing.T) {
 		require.NoError(t, err)
 		address := startUncheckedServer(t, server)
 		for _, expected := range roles {
-			dialed, err := net.Dial("tcp", address)
-			require.NoError(t, err)
+			dialed := dialInMemory(t, address)
 			_, _, err = client.GetConfigSource().GetGRPCCredentials(expected).ClientHandshake(t.Context(), address, dialed)
 			require.Equal(t, actual != expected, security.IsHandshakeRejection(err), "actual=%s expected=%s error=%v", actual, expected, err)
 			_ = dialed.Close()
@@ -114,8 +113,7 @@ func TestDialerAcceptsRevokedNameOnlyFromCurrentArbiter(t *testing.T) {
 		address := startUncheckedServer(t, server)
 		for _, currentName := range []string{config.ArbiterName, "arbiter-2"} {
 			dialer.SetArbiterName(currentName)
-			dialed, err := net.Dial("tcp", address)
-			require.NoError(t, err)
+			dialed := dialInMemory(t, address)
 			_, _, err = dialer.GetConfigSource().GetGRPCCredentials(role).ClientHandshake(t.Context(), address, dialed)
 			if role == security.RoleArbiter && currentName == config.ArbiterName {
 				require.NoError(t, err)
