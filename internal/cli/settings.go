@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -110,6 +111,13 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		proto.Merge(next, update)
 		if err := controlpb.ValidateSettings(next); err != nil {
 			return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
+		}
+		if settings.ArbiterName != "" {
+			if err := globals.MakeAdminClient().CheckArbiterName(command.Context(), next); errors.Is(err, adminclient.ErrInvalidRequest) {
+				return err
+			} else if err != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "warning: --arbiter-name=%q is not compared with the arbiter's certificate: %v\n", settings.ArbiterName, err)
+			}
 		}
 		for _, change := range controlpb.DescribeSettingsChange(current.Settings, next) {
 			fmt.Fprintln(command.ErrOrStderr(), "change:", change)

@@ -3,6 +3,8 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -66,4 +68,23 @@ func (c Client) RevokeNames(ctx context.Context, names []string) (response *twin
 		return len(lackingNodes) == 0 || time.Now().After(deadline), nil
 	})
 	return response, lackingNodes, err
+}
+
+// CheckArbiterName returns an ErrInvalidRequest if the arbiter of settings has a certificate with another name than their arbiter_name,
+// which would expose the name in use to a revocation. Any other error means that the certificate is unknown.
+func (c Client) CheckArbiterName(ctx context.Context, settings *twinkvv1.Settings) error {
+	endpoints, err := c.ResolveEndpoints()
+	if err != nil {
+		return err
+	}
+	expected := settings.GetArbiterName()
+	if endpoints.TLS == nil || settings.GetArbiterAddress() == "" || slices.Contains(settings.GetRevokedNames(), expected) {
+		return nil // The controllers decide on a revoked name.
+	}
+	name, err := arbiterrpc.FetchCertificateName(ctx, endpoints, settings.GetArbiterAddress())
+	if err != nil || name == expected {
+		return err
+	}
+	return classifiedError{fmt.Errorf("--arbiter-name=%q, but the arbiter at %s has a certificate with name=%q; restart it with the new certificate, or stop it",
+		expected, settings.GetArbiterAddress(), name), ErrInvalidRequest}
 }

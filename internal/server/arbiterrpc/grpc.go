@@ -2,11 +2,14 @@
 package arbiterrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
@@ -79,7 +82,7 @@ func (s *Service) HasCluster() bool {
 // SendRequest calls the arbiter at address with the credentials of endpoints. Each call has its own connection, so no
 // reconnection backoff and no half-open connection delays it.
 func SendRequest(
-	ctx context.Context, endpoints rpc.Endpoints, address string, request *arbiterpb.Request,
+	ctx context.Context, endpoints rpc.Endpoints, address string, request *arbiterpb.Request, options ...grpc.CallOption,
 ) (*arbiterpb.State, error) {
 	endpoints.Addresses, endpoints.ServerRole = []string{address}, security.RoleArbiter
 	if err := endpoints.Validate(); err != nil {
@@ -92,9 +95,20 @@ func SendRequest(
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(ctx, timing.ArbiterCallTimeout)
 	defer cancel()
-	state, err := arbiterpb.NewArbiterClient(connection).Execute(ctx, request)
+	state, err := arbiterpb.NewArbiterClient(connection).Execute(ctx, request, options...)
 	if err != nil {
 		return nil, errors.New(status.Convert(err).Message())
 	}
 	return state, nil
+}
+
+// FetchCertificateName returns the name in the certificate of the arbiter at address. endpoints must have TLS.
+func FetchCertificateName(ctx context.Context, endpoints rpc.Endpoints, address string) (string, error) {
+	var remote peer.Peer
+	_, err := SendRequest(ctx, endpoints, address, &arbiterpb.Request{IsQuery: true}, grpc.Peer(&remote))
+	if info, isAuthenticated := remote.AuthInfo.(grpccredentials.TLSInfo); isAuthenticated { // The arbiter may have refused the query.
+		identity, err := security.ParseIdentity(info.State.PeerCertificates[0])
+		return identity.Name, err
+	}
+	return "", cmp.Or(err, errors.New("the connection has no TLS"))
 }

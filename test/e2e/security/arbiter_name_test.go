@@ -30,8 +30,10 @@ func TestArbiterCertificateIsReplaced(t *testing.T) {
 	require.NoError(t, err)
 	f.WaitForStatus((*twinkvv1.Status).GetSyncProvable)
 	f.RequireRefusal(2, "--arbiter-name", "cert", "revoke", config.ArbiterName)
+	f.RequireRefusal(2, `has a certificate with name="arbiter"`, "settings", "set", "--arbiter-name", newName)
 
 	restartArbiter(config.ArbiterName, strings.Replace(string(content), "[arbiter]\n", "[arbiter]\nname = '"+newName+"'\n", 1), newName)
+	f.RequireRefusal(2, `has a certificate with name="arbiter-2"`, "settings", "set", "--arbiter-name", "arbiter2")
 	f.RunCommand("settings", "set", "--arbiter-name", newName)
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return status.ArbiterHealth == controlpb.HealthUp && status.SyncProvable
@@ -44,4 +46,8 @@ func TestArbiterCertificateIsReplaced(t *testing.T) {
 	f.WaitForStatus(func(status *twinkvv1.Status) bool {
 		return slices.ContainsFunc(status.Alarms, func(alarm *twinkvv1.Alarm) bool { return strings.Contains(alarm.Detail, "is revoked") })
 	})
+
+	// A stopped arbiter must not delay the revocation of its name.
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, config.ArbiterName))
+	f.RunCommand("settings", "set", "--arbiter-name", "arbiter-3")
 }
