@@ -28,4 +28,4 @@ An overtaking revert gives its keys lower versions than the old site did. A merg
 
 ## Left
 
-If merged transactions form a real cycle, `resolve --apply` executes the revert first, with the writes of clients that it contains.
+If merged transactions form a real cycle, `resolve --apply` executes the revert first, with the writes of clients that it contains. It [refuses](../bugs/resolved-merged-revert-restores-replaced-value.md) if a later conflict would undo one of those.

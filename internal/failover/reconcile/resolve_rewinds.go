@@ -82,6 +82,9 @@ func (r *resolver) applyItems(l *WorkList, items []WorkItem) error {
 		}
 	}
 	segments, err := l.divideItems(items, rewinds, members)
+	if err == nil {
+		err = l.checkMergedCycles(rewinds, members, segments)
+	}
 	for index := 0; index < len(segments) && err == nil; index++ {
 		if err = l.VisitTransactions(segments[index], r.addItem); err == nil && index < len(rewinds) {
 			err = r.applyRewind(l, rewinds, index, members[rewinds[index]])
