@@ -10,4 +10,4 @@
 
 **Test.** `test_reconnection` in `clients/test/test_feed.py`, for both clients, and `TestNewFeedTakesNoSecondSnapshot`.
 
-**Cost.** A consumer that starts during an outage must start again after a promotion.
+**Cost.** A consumer that starts during an outage must start again after a promotion (`TestKnownIssuePromotionEndsFeedWithoutStart`).

@@ -22,7 +22,7 @@ The tombstones of retries stay. They hold the rejections that store no request I
 
 - No write in normal operation, and one entry in each shard for the release.
 - While the record is open, 25 bytes for each write, plus the receipts, which the limit does not count. The limit is 6.7 GB for one copy of all shards.
-  It lasts 75 minutes at 60,000 writes/s, 3 days at 1,000 and a month at 100. After that, a dropped addition to a changed counter must be repeated in the application.
+  It lasts 75 minutes at 60,000 writes/s, 3 days at 1,000 and a month at 100. After that, a dropped addition to a changed counter must be repeated in the application (`TestKnownIssueFullPinLeavesDroppedAdditionUndecided`).
 - A transaction reads each pinned period. With 1,000 periods of 11 requests, its dry run took 0.24 ms (`BenchmarkPresenceLookup`, one run on a busy machine). Full periods were not measured.
 - A consistent promotion and a salvage also read the pinned periods.
 - Formats: the marker, the release, the reapplication entry, the shard's record, old periods in an image, and `fingerprint` in an exported part.

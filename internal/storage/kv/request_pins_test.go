@@ -5,10 +5,12 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // advancePeriods sends requests with new IDs until count more periods have started.
@@ -146,4 +148,16 @@ func BenchmarkPresenceLookup(b *testing.B) {
 	for b.Loop() {
 		require.Equal(b, command.StatusApplicable, shard.previewPayment("absent"))
 	}
+}
+
+// No client has retried the payment. The limit of a real marker lasts for 75 minutes at 60,000 writes/s.
+func TestKnownIssueFullPinLeavesDroppedAdditionUndecided(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.applyCommand(command.AppendPromotionMarker(nil, 200))
+	shard.applyCommand(makePayment("other"))
+	require.Equal(t, command.StatusApplicable, shard.previewPayment("dropped"))
+	shard.advancePeriods(40) // A period has 11 requests.
+	status := shard.previewPayment("dropped")
+	require.Contains(t, []command.Status{command.StatusApplicable, command.StatusPresenceUnknown}, status)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.StatusApplicable, status) })
 }

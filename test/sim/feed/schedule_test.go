@@ -220,6 +220,33 @@ func TestKnownIssueConfirmedPromotionTakesBackDeliveredChange(t *testing.T) {
 	})
 }
 
+// The feed has delivered nothing, and every acknowledged write survives.
+func TestKnownIssuePromotionEndsFeedWithoutStart(t *testing.T) {
+	runSchedule(t, singleShard, func(f *fixture) {
+		consumer := f.StartConsumer(Options{})
+		consumer.Stop()
+		healLink := simtest.CutLinkUntilAsync(f.Cluster)
+		reader := feedreader.New(consumer.client.Router, feedreader.Options{RetryTimeout: time.Hour, Wake: func() {}})
+		defer reader.Close()
+		pollReader := func(duration time.Duration) (events []feedreader.Event, err error) {
+			for end := f.GetTime() + duration; f.GetTime() < end && len(events) == 0 && err == nil; f.RunFor(50 * time.Millisecond) {
+				events, err = reader.Poll()
+			}
+			return events, err
+		}
+		events, err := pollReader(5 * time.Second)
+		require.NoError(t, err)
+		require.Empty(t, events)
+		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		healLink()
+		f.Rejoin(simtest.East)
+		f.WaitUntilSettled()
+		events, err = pollReader(time.Minute)
+		require.True(t, len(events) > 0 || errors.Is(err, feedreader.ErrLost), "error=%v", err)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	})
+}
+
 func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
 		consumer := f.StartConsumer(Options{})

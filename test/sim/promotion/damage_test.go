@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -84,6 +86,45 @@ func TestDamageBesideIntactReplicaInCatchUpKeepsVerdict(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The partner has every write from before the promotion, but has acknowledged no entry of the restarted leader's term.
+func TestKnownIssueStalledPartnerAmendsVerdictAfterLeaderChange(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1, CheckpointSize: 8 << 10}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+		c.CheckReplicas()
+		layout := c.GetLayout(0)
+		_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+		require.NoError(t, err)
+		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.NoError(t, err)
+		simtest.RequireVerdict(t, report)
+		c.RunFor(30 * time.Second)
+		leader, partner := c.FindLeader(0), layout[topology.SlotLearner]
+		if leader == partner {
+			partner = layout[topology.SlotSecondaryVoter]
+		}
+		partner.HoldDown()
+		c.RunFor(5 * time.Second)
+		leader.Kill()
+		leader.Start()
+		c.RunFor(10 * time.Second)
+		simtest.WriteBulkKeys(c, 0, 200, 400)
+		c.RunFor(time.Second)
+		leader.DamageValue(0, 0)
+		c.SubmitAttempt(leader, c.NewGet(0, 0))
+		c.RunFor(3 * time.Second)
+		c.Network.Filter = func(frame *sim.Frame) bool { return frame.Header.Kind != wire.KindCatchUp }
+		simtest.Release(partner)
+		c.RunFor(20 * time.Second)
+		c.Network.Filter = nil
+		c.RunFor(20*time.Second + 2*sim.RecordDelay)
+		c.RunOperations(time.Minute, c.NewGet(0, 0))
+		missingIDs := c.GetSummary().Promotion.PossiblyMissingStateIds
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, missingIDs) })
+	})
 }
 
 // Nothing reads the damaged value before the promotion.

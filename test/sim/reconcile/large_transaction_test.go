@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -272,5 +274,30 @@ func TestTransactionThatWasDeletedFromFileIsListed(t *testing.T) {
 		require.Empty(t, s.ApplyExport(file[bytes.IndexByte(file, '\n')+1:]))
 		require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierConflict}, s.ApplyExport(file))
 		require.Empty(t, readValue(s, "deleted0"))
+	})
+}
+
+// An apply of version.V5 has replaced the writes of the conflict by the empty end of its removal.
+func TestKnownIssueRerunLeavesLargeConflictEmpty(t *testing.T) {
+	runLargeTransactionTest(t, func(s *simtest.ReconciledShard, file []byte) {
+		s.ResumeWrites()
+		s.CommitTransaction(s.MakePut("large0/0", 10))
+		getConflict := func() reconcile.WorkItem {
+			list, err := reconcile.OpenWorkList(s.NewCoordinator(nil), s.ReadPlan(), s.WaitForLeaders)
+			require.NoError(t, err)
+			items, err := list.ListItems(func(*reconcile.WorkItem) bool { return true })
+			require.NoError(t, err)
+			require.Len(t, items, 1)
+			return items[0]
+		}
+		require.Len(t, s.ApplyExport(file), 1)
+		require.Equal(t, largeKeyCount, getConflict().WriteCount)
+		end := command.Reapplication{Version: getConflict().Version}
+		end.Generation, end.IsVersion5 = 1, true
+		s.RetryTransaction(&sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendReapplication(nil, &end)}})
+		require.Zero(t, getConflict().WriteCount)
+		require.Len(t, s.ApplyExport(file), 1)
+		writeCount := getConflict().WriteCount
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, largeKeyCount, writeCount) })
 	})
 }

@@ -2,12 +2,15 @@ package requests
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -125,20 +128,25 @@ func TestRestartedNodeFreesPartsBeforeFurtherSteps(t *testing.T) {
 	})
 }
 
+func stageSmallItems(s *simtest.ReconciledShard, prefix []byte) *command.JobWriter {
+	writer := command.JobWriter{ID: 1}
+	runJobCommand(s, &command.JobCommand{
+		Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind, Prefix: prefix, Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
+	})
+	part := command.RewindPart{ComparedEpoch: s.CreateSnapshot(time.Minute).Epoch}
+	for index := range 1000 {
+		part.Writes = append(part.Writes, command.RewindWrite{Write: command.Write{Key: fmt.Append(slices.Clip(prefix), index)}})
+	}
+	for range spacePartCount {
+		runJobCommand(s, writer.MakeStage(command.AppendRewindPart(nil, &part), false))
+	}
+	return &writer
+}
+
 // The records of small items take more space than their parts.
 func TestJobWithoutSpaceForItsRecordsIsRefused(t *testing.T) {
 	runSpaceTest(t, func(s *simtest.ReconciledShard) {
-		writer := command.JobWriter{ID: 1}
-		runJobCommand(s, &command.JobCommand{
-			Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind, Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
-		})
-		part := command.RewindPart{ComparedEpoch: s.CreateSnapshot(time.Minute).Epoch}
-		for index := range 1000 {
-			part.Writes = append(part.Writes, command.RewindWrite{Write: command.Write{Key: s.MakeKey(fmt.Sprint(index))}})
-		}
-		for range spacePartCount {
-			runJobCommand(s, writer.MakeStage(command.AppendRewindPart(nil, &part), false))
-		}
+		writer := stageSmallItems(s, s.MakeKey(""))
 		learner := s.GetLayout(0)[3]
 		defer limitDisks(s, 5*testReserveSize/2, learner)()
 		commit := &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendJobCommand(nil, writer.MakeCommit())}}
@@ -147,6 +155,25 @@ func TestJobWithoutSpaceForItsRecordsIsRefused(t *testing.T) {
 		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: writer.ID})
 		s.RunFor(time.Second)
 		require.Equal(s.T, command.CodeOK, simtest.RunAttempt(s.Cluster, s.NewPut(0, 0)))
+	})
+}
+
+// A node has one reservation for all its jobs.
+func TestKnownIssueJobWithoutSpaceRefusesOtherJobs(t *testing.T) {
+	runSpaceTest(t, func(s *simtest.ReconciledShard) {
+		large := stageSmallItems(s, s.MakeKey("a"))
+		defer limitDisks(s, 5*testReserveSize/2, s.GetLayout(0)[3])()
+		beginSmallJob := func() command.Code {
+			begin := command.AppendJobCommand(nil, &command.JobCommand{
+				Operation: command.JobBegin, ID: large.ID + 1, Kind: command.JobRewind, Prefix: s.MakeKey("b"), Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
+			})
+			return simtest.RunAttempt(s.Cluster, &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: begin}})
+		}
+		code := beginSmallJob()
+		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: large.ID})
+		s.RunFor(time.Second)
+		require.Equal(s.T, command.CodeOK, beginSmallJob())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeDiskFull, code) })
 	})
 }
 
