@@ -30,7 +30,9 @@ func (l *WorkList) checkMergedCycles(rewinds rewindSequence, members map[*droppe
 		writersByHash := map[uint64]deferredWriter{}
 		err := l.visitWrites(slices.Concat(segments[index+1:]...), func(item *WorkItem, write *command.ExportedWrite, isCommutative bool) error {
 			member := rewind.membersByShard[topology.ComputeShard(write.Key, l.shardCount)]
-			if member == nil || !member.isMerged || item.Generation != members[rewind][0].Generation || write.Version == 0 || write.Version >= member.version {
+			// A transaction that was dropped twice has the versions of its first generation, which say nothing about its position.
+			isComparable := item.ID.Generation == item.Generation && item.Generation == members[rewind][0].Generation && write.Version != 0
+			if member == nil || !member.isMerged || !isComparable || write.Version >= member.version {
 				return nil
 			}
 			hash := xxhash.Sum64(write.Key)
