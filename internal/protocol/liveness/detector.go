@@ -30,8 +30,6 @@ type Detector struct {
 	peers      []*Peer
 	slowness   slownessMonitor
 	throttling throttlingMonitor
-	// hasBacklog is set if writes waited or were refused at the last tick.
-	hasBacklog bool
 	// lateProbe is the latest tick at which the probe of any peer was late.
 	lateProbe Contact
 	// congestion is the latest tick at which the peers agreed that their probes of this node are slow. It counts
@@ -105,12 +103,12 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 	d.measureOverload(now)
 	var sitePeaks []int
 	var partnerLoads []processorLoad
-	hasBacklog := d.hasBacklog
+	hasNeighborBacklog := false
 	for _, p := range d.peers {
 		if !p.health.Has(membership.Reachable) {
 			continue
 		}
-		hasBacklog = hasBacklog || p.hasBacklog // Those writes may wait for this node's vote.
+		hasNeighborBacklog = hasNeighborBacklog || p.load.hasBacklog
 		if p.Site != d.site {
 			continue
 		}
@@ -120,7 +118,7 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 		}
 	}
 	d.slowness.updateVerdict(now, sitePeaks)
-	d.throttling.updateVerdict(now, partnerLoads, hasBacklog)
+	d.throttling.updateVerdict(now, partnerLoads, hasNeighborBacklog)
 	return d.declaresSlowness()
 }
 
@@ -131,6 +129,7 @@ func (d *Detector) DescribeSlowness() []any {
 	return []any{
 		"slow", d.declaresSlowness(), "throttled", d.throttling.isThrottled, "late_episode_count", len(d.slowness.episodes),
 		"tick_delay_percent", int(100 * d.throttling.recent.tickDelayShare), "cpu_percent", int(100 * d.throttling.recent.processorUsage),
+		"has_backlog", d.throttling.recent.hasBacklog,
 	}
 }
 

@@ -38,11 +38,11 @@
 //     nodes of the site. Above 60 ms, one counts twice. Unless they are consecutive, 12 intervals of 250 ms must have one, or
 //     6 one above 60 ms. Not with 4,096 unfinished writes. Reaction: The node declares itself degraded, and its leaderships
 //     move within its site. This lasts 5 s after the cause, doubled at each relapse up to 40 s.
-//   - The node's own ticks are late, and it uses under 75% of the CPU time of its site's median, or did not run at all. Its
-//     longest pause does not count. Limit: For twice the share of the time as at that median, plus 20% of 3 s; plus 8% of
-//     1 s or 3 s while writes have a backlog here or at a neighbor. Cluster version 6. Reaction: The same, without pacing
-//     during a backlog. This lasts while the share exceeds the site's by 4%, and then 5 s, or 20 s after a backlog, doubled
-//     at each relapse up to 320 s.
+//   - The node's own ticks are late, and it uses under 75% of the CPU time of its site's median, or did not run at all, or
+//     has a backlog with under 85% of that throughput and under 125% of that CPU time. Its longest pause does not count.
+//     Limit: For twice the share of the time as at that median, plus 20% of 3 s for a second; plus 8% of 1 s or 3 s while its writes have
+//     a backlog, or 15% while a neighbor's do. Cluster version 6. Reaction: The same, without pacing during a backlog. This
+//     lasts while the share exceeds the site's by 4%, and then 5 s, or 20 s after a backlog, doubled at each relapse up to 320 s.
 //   - A peer's probe is late, and takes 3 times as long as that of another peer in its site. Limit: 600 ms; 2 s during an
 //     overload, or within 5 s of the peer's return. Reaction: The peer is told, and degraded for 5 s. One in the other site
 //     is degraded only after 2 s without a response, or 600 ms if it is the only late one there.

@@ -26,7 +26,7 @@ const (
 	backlogFlag
 )
 
-// loadScale is the encoding of 1 in the fields of a processorLoad.
+// loadScale is the encoding of 1 in the fractions of a processorLoad.
 const loadScale = 1000
 
 // Heartbeat is the periodic message between storage nodes. The sender sets the exported fields except Witness,
@@ -38,7 +38,7 @@ type Heartbeat struct {
 	IsAttached bool
 	// IsStopping is set while the sender hands its roles over before a planned stop.
 	IsStopping bool
-	// HasLoad is set if the heartbeat carries load and hasBacklog, which needs version.V6.
+	// HasLoad is set if the heartbeat carries load, which needs version.V6.
 	HasLoad bool
 	// SyncLatency is the duration of the sender's log writes.
 	SyncLatency time.Duration
@@ -61,9 +61,8 @@ type Heartbeat struct {
 	// isSlow is the sender's result of UpdateSlowness, and peakCount is that of its slownessMonitor.
 	isSlow    bool
 	peakCount int
-	// load is that of the sender's throttlingMonitor, and hasBacklog that of its Detector.
-	load       processorLoad
-	hasBacklog bool
+	// load is that of the sender's throttlingMonitor.
+	load processorLoad
 	// hasSlowProbe is set if the sender's probes of the receiver have been slow since its previous heartbeat.
 	hasSlowProbe bool
 	// isOnlyLatePeer is set with hasSlowProbe if those of all other nodes in the receiver's site have been in time.
@@ -92,13 +91,14 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	if h.HasLoad {
 		flags |= loadFlag
 	}
-	if h.hasBacklog {
+	if h.load.hasBacklog {
 		flags |= backlogFlag
 	}
 	buffer = codec.AppendUvarint(append(codec.AppendUvarint(buffer, h.lateDelay), flags), h.peakCount)
 	if h.HasLoad {
 		buffer = codec.AppendUvarint(buffer, uint64(h.load.tickDelayShare*loadScale))
 		buffer = codec.AppendUvarint(buffer, uint64(h.load.processorUsage*loadScale))
+		buffer = codec.AppendUvarint(buffer, uint64(h.load.throughput))
 	}
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
 	for _, id := range h.steadyPeers {
@@ -125,11 +125,12 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 	}
 	flags := reader.ReadUint8()
 	h.isSlow, h.hasSlowProbe, h.isOnlyLatePeer = flags&slowFlag != 0, flags&slowProbeFlag != 0, flags&onlyLatePeerFlag != 0
-	h.HasLoad, h.hasBacklog = flags&loadFlag != 0, flags&backlogFlag != 0
+	h.HasLoad, h.load.hasBacklog = flags&loadFlag != 0, flags&backlogFlag != 0
 	h.peakCount = int(reader.ReadUvarint())
 	if h.HasLoad {
 		h.load.tickDelayShare = float64(reader.ReadUvarint()) / loadScale
 		h.load.processorUsage = float64(reader.ReadUvarint()) / loadScale
+		h.load.throughput = float64(reader.ReadUvarint())
 	}
 	for range reader.ReadCount() {
 		h.steadyPeers = append(h.steadyPeers, base.NodeID(reader.ReadUvarint()))
@@ -148,7 +149,7 @@ func (d *Detector) PrepareHeartbeat(now env.Instant, to *Peer, h *Heartbeat) {
 	h.echoIncarnation, h.echoSentAt, h.echoDelay = to.heardIncarnation, to.heardSentAt, now.Sub(to.heardAt)
 	h.lateDelay, h.isSlow, h.peakCount = to.lateDelay, d.declaresSlowness(), d.slowness.getAnnouncedPeak(now)
 	if h.HasLoad {
-		h.load, h.hasBacklog = d.throttling.getAnnouncedLoad(), d.hasBacklog
+		h.load = d.throttling.getAnnouncedLoad()
 	}
 	for _, p := range d.peers {
 		if p.health.Has(membership.Steady) {
@@ -225,7 +226,7 @@ func (p *Peer) acceptEcho(now env.Instant, header *wire.Header, h *Heartbeat, is
 	p.isStopping, p.syncLatency = h.IsStopping, h.SyncLatency
 	p.timeoutExtension, p.steadyPeers = h.timeoutExtension, h.steadyPeers
 	p.declaresSlowness, p.peakCount = h.isSlow, h.peakCount
-	p.hasLoad, p.load, p.hasBacklog = h.HasLoad, h.load, h.hasBacklog
+	p.hasLoad, p.load = h.HasLoad, h.load
 	if h.hasSlowProbe {
 		p.slowProbeReport.RecordMessage(now)
 	}

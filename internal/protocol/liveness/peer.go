@@ -42,14 +42,14 @@ type Peer struct {
 	// isHealthy is set if the peer serves, its disk makes progress, and both nodes are attached to each other.
 	isHealthy bool
 	// These fields copy the latest Heartbeat with an echo.
-	isStopping          bool
-	declaresSlowness    bool
-	peakCount           int
-	hasLoad, hasBacklog bool
-	load                processorLoad
-	syncLatency         time.Duration
-	timeoutExtension    time.Duration
-	steadyPeers         []base.NodeID
+	isStopping       bool
+	declaresSlowness bool
+	peakCount        int
+	hasLoad          bool
+	load             processorLoad
+	syncLatency      time.Duration
+	timeoutExtension time.Duration
+	steadyPeers      []base.NodeID
 	// roundTrip is a moving average over the echoes.
 	roundTrip time.Duration
 	dataPath  dataPath

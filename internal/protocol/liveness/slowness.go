@@ -61,6 +61,8 @@ func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, 
 type Load struct {
 	// TickDelay is how late the tick runs, and ProcessorTime the CPU time that the process has used since its start.
 	TickDelay, ProcessorTime time.Duration
+	// Throughput is in writes per second.
+	Throughput float64
 	// IsSaturated says that the node has many unfinished writes, HasBacklog that they are many for its throughput, and
 	// IsShedding that it refuses some.
 	IsSaturated, HasBacklog, IsShedding bool
@@ -68,8 +70,7 @@ type Load struct {
 
 // ObserveLoad must precede UpdateSlowness.
 func (d *Detector) ObserveLoad(now env.Instant, load Load) {
-	d.throttling.recordTick(now, load.TickDelay, load.ProcessorTime)
-	d.hasBacklog = load.HasBacklog || load.IsShedding
+	d.throttling.recordTick(now, load)
 	if load.IsSaturated {
 		d.slowness.saturation.RecordMessage(now)
 	}

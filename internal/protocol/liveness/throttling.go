@@ -11,14 +11,19 @@ import (
 // journal/design/throttled-nodes.md has the measurements behind these values.
 const (
 	// A node is throttled if the tick delay that its own load does not explain exceeds delayShareFactor times the tickDelayShare
-	// of its site, plus sustainedDelayMargin. While writes have a backlog, backlogDelayMargin suffices, in either window.
-	delayShareFactor     = 2
-	backlogDelayMargin   = 0.08
-	sustainedDelayMargin = 0.2
+	// of its site, plus sustainedDelayMargin. A backlog of writes, here or at a neighbor, lowers that margin in either window.
+	delayShareFactor           = 2
+	backlogDelayMargin         = 0.08
+	neighborBacklogDelayMargin = 0.15
+	sustainedDelayMargin       = 0.2
 	// recoveryDelayMargin is the excess over the site's tickDelayShare that renews a verdict.
 	recoveryDelayMargin = 0.04
 	// A node whose processorUsage is at least fairUsageRatio times that of its site gets as much CPU time as the others.
 	fairUsageRatio = 0.75
+	// With several processors, a throttled node can use as much as they do, because its other threads make up for its event loop.
+	// Below maxSlowUsageRatio, a backlog with less than fairThroughputRatio times their throughput shows that.
+	maxSlowUsageRatio   = 1.25
+	fairThroughputRatio = 0.85
 	// peakDelayDecayTime is the time constant of throttlingMonitor.peakDelayShare.
 	peakDelayDecayTime = 10 * time.Second
 )
@@ -31,6 +36,11 @@ type processorLoad struct {
 	pauseShare float64
 	// processorUsage is the CPU time of the process, in processors.
 	processorUsage float64
+	// delayedUsage is that usage while a tick was overdue. Heartbeats omit it.
+	delayedUsage float64
+	// throughput and hasBacklog are those of the latest Load. hasBacklog includes refusals.
+	throughput float64
+	hasBacklog bool
 }
 
 // tickSample covers the interval from one tick to the next, which ran at endedAt.
@@ -52,28 +62,33 @@ type throttlingMonitor struct {
 	// peakDelayShare is the decaying maximum of sustained.tickDelayShare.
 	peakDelayShare float64
 
+	// belowMarginAt is the last update at which the excess delay did not exceed sustainedDelayMargin.
+	belowMarginAt env.Instant
+
 	isThrottled bool
 	// exceededAt is when the tick delay last exceeded its limit. The verdict lasts for holdDuration after it.
 	exceededAt   env.Instant
 	holdDuration time.Duration
 }
 
-// recordTick takes a tick that runs delay after it was due, and the CPU time that the process has used so far.
-func (m *throttlingMonitor) recordTick(now env.Instant, delay, processorTime time.Duration) {
+func (m *throttlingMonitor) recordTick(now env.Instant, load Load) {
 	if m.tickAt != 0 {
 		duration := now.Sub(m.tickAt)
 		m.samples = slices.DeleteFunc(m.samples, func(s tickSample) bool { return now.Sub(s.endedAt) >= timing.LongThrottlingWindow })
-		m.samples = append(m.samples, tickSample{now, duration, max(delay, 0), processorTime - m.processorTime})
+		m.samples = append(m.samples, tickSample{now, duration, max(load.TickDelay, 0), load.ProcessorTime - m.processorTime})
 		m.recent, m.sustained = m.measureLoad(now, timing.ShortThrottlingWindow), m.measureLoad(now, timing.LongThrottlingWindow)
+		m.recent.throughput, m.recent.hasBacklog = load.Throughput, load.HasBacklog || load.IsShedding
+		m.sustained.throughput, m.sustained.hasBacklog = m.recent.throughput, m.recent.hasBacklog
 		m.peakDelayShare = max(m.peakDelayShare*(1-duration.Seconds()/peakDelayDecayTime.Seconds()), m.sustained.tickDelayShare)
 	}
-	m.tickAt, m.processorTime = now, processorTime
+	m.tickAt, m.processorTime = now, load.ProcessorTime
 }
 
 // measureLoad omits the sample with the longest delay, so that one pause of any duration has no effect.
 func (m *throttlingMonitor) measureLoad(now env.Instant, window time.Duration) processorLoad {
 	var total, longest tickSample
 	var pauseDuration time.Duration
+	var delayedSeconds float64 // CPU time while a tick was overdue.
 	for _, sample := range m.samples {
 		if now.Sub(sample.endedAt) >= window {
 			continue
@@ -84,6 +99,9 @@ func (m *throttlingMonitor) measureLoad(now env.Instant, window time.Duration) p
 		total.duration += sample.duration
 		total.delay += sample.delay
 		total.processorTime += sample.processorTime
+		if sample.delay > 0 {
+			delayedSeconds += sample.processorTime.Seconds() * sample.delay.Seconds() / sample.duration.Seconds()
+		}
 		pauseDuration += max(sample.delay-sample.processorTime, 0)
 	}
 	if total.duration == 0 {
@@ -95,42 +113,54 @@ func (m *throttlingMonitor) measureLoad(now env.Instant, window time.Duration) p
 		tickDelayShare: total.delay.Seconds() / span,
 		pauseShare:     pauseDuration.Seconds() / span,
 		processorUsage: total.processorTime.Seconds() / total.duration.Seconds(),
+		delayedUsage:   delayedSeconds / max(total.delay, 1).Seconds(),
 	}
 }
 
 // getAnnouncedLoad returns the processorLoad with which the peers compare themselves.
 func (m *throttlingMonitor) getAnnouncedLoad() processorLoad {
-	return processorLoad{tickDelayShare: max(m.recent.tickDelayShare, m.peakDelayShare), processorUsage: m.recent.processorUsage}
+	load := m.recent
+	load.tickDelayShare = max(load.tickDelayShare, m.peakDelayShare)
+	return load
 }
 
 // computeSiteLoad returns the medians of partnerLoads, which must not be empty. Of two middle values it takes that of the node
 // with more CPU time, so that two throttled nodes do not hide each other.
 func computeSiteLoad(partnerLoads []processorLoad) processorLoad {
-	var delayShares, usages []float64
+	var delayShares, usages, throughputs []float64
 	for _, load := range partnerLoads {
 		delayShares, usages = append(delayShares, load.tickDelayShare), append(usages, load.processorUsage)
+		throughputs = append(throughputs, load.throughput)
 	}
 	slices.Sort(delayShares)
 	slices.Sort(usages)
-	return processorLoad{tickDelayShare: delayShares[(len(delayShares)-1)/2], processorUsage: usages[len(usages)/2]}
+	slices.Sort(throughputs)
+	lower, upper := (len(partnerLoads)-1)/2, len(partnerLoads)/2
+	return processorLoad{tickDelayShare: delayShares[lower], processorUsage: usages[upper], throughput: throughputs[upper]}
 }
 
-// updateVerdict compares this node with partnerLoads, those of the nodes that could take over its roles. hasBacklog says that
-// writes wait at this node or at a neighbor.
-func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []processorLoad, hasBacklog bool) {
+// updateVerdict compares this node with partnerLoads, those of the nodes that could take over its roles. hasNeighborBacklog says
+// that a neighbor has a backlog of writes, which may wait for this node's vote.
+func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []processorLoad, hasNeighborBacklog bool) {
 	if len(partnerLoads) > 0 {
 		site := computeSiteLoad(partnerLoads)
+		excessDelay := max(m.recent.computeExcessDelay(site), m.sustained.computeExcessDelay(site))
+		if m.sustained.computeExcessDelay(site) <= sustainedDelayMargin {
+			m.belowMarginAt = now
+		}
 		switch {
 		case m.isThrottled:
 			// A node without roles has no queue and needs little CPU time, so only its ticks show that the cause remains.
 			if m.sustained.tickDelayShare > site.tickDelayShare+recoveryDelayMargin {
 				m.exceededAt = now
 			}
-		case hasBacklog && max(m.recent.computeExcessDelay(site), m.sustained.computeExcessDelay(site)) > backlogDelayMargin:
+		case m.recent.hasBacklog && excessDelay > backlogDelayMargin, hasNeighborBacklog && excessDelay > neighborBacklogDelayMargin:
 			m.startVerdict(now, timing.MinBacklogThrottlingHold)
-		case m.sustained.computeExcessDelay(site) > sustainedDelayMargin:
+		case now.Sub(m.belowMarginAt) >= timing.ShortThrottlingWindow: // Jitter that has just begun needs this time to reach the partners.
 			m.startVerdict(now, timing.SlownessWindow)
 		}
+	} else {
+		m.belowMarginAt = now
 	}
 	if m.isThrottled && now.Sub(m.exceededAt) >= m.holdDuration {
 		// The peak came from this node's fault, which has ended. It would prevent the verdict of a partner.
@@ -146,7 +176,8 @@ func (m *throttlingMonitor) startVerdict(now env.Instant, minHold time.Duration)
 // computeExcessDelay returns the share of tick delay that neither the node's own load nor the jitter of its site explains.
 func (l processorLoad) computeExcessDelay(site processorLoad) float64 {
 	delayShare := l.pauseShare
-	if l.processorUsage < fairUsageRatio*site.processorUsage {
+	completesLess := l.hasBacklog && l.throughput < fairThroughputRatio*site.throughput
+	if l.processorUsage < fairUsageRatio*site.processorUsage || completesLess && l.delayedUsage < maxSlowUsageRatio*site.processorUsage {
 		delayShare = l.tickDelayShare
 	}
 	return delayShare - delayShareFactor*site.tickDelayShare

@@ -49,12 +49,14 @@ func (f *throttlingFixture) runTicks(duration time.Duration, load Load, processo
 }
 
 func makeSaturatedLoad(tickDelay time.Duration) Load {
-	return Load{TickDelay: tickDelay, IsSaturated: true, HasBacklog: true}
+	return Load{TickDelay: tickDelay, IsSaturated: true, HasBacklog: true, Throughput: 5000}
 }
 
 func TestThrottlingVerdict(t *testing.T) {
 	const delay, never = 50 * time.Millisecond, time.Minute
 	healthy, largeMachine := []processorLoad{healthyLoad}, []processorLoad{{tickDelayShare: 0.05, processorUsage: 2}}
+	faster := []processorLoad{{tickDelayShare: 0.05, processorUsage: 1, throughput: 8000}}
+	asFast := []processorLoad{{tickDelayShare: 0.05, processorUsage: 1, throughput: 5200}}
 	for name, test := range map[string]struct {
 		partnerLoads   []processorLoad
 		load           Load
@@ -64,6 +66,9 @@ func TestThrottlingVerdict(t *testing.T) {
 		"saturated by its lack of CPU time": {healthy, makeSaturatedLoad(delay), 0.3, time.Second},
 		"four slow processors":              {largeMachine, makeSaturatedLoad(delay), 1.2, time.Second},
 		"a partner is throttled too":        {[]processorLoad{throttledLoad, healthyLoad}, makeSaturatedLoad(delay), 0.3, time.Second},
+		"only its event loop lacks time":    {faster, makeSaturatedLoad(delay), 1, time.Second},
+		"slowest node of a closed loop":     {asFast, makeSaturatedLoad(delay), 1, never},
+		"costly requests":                   {faster, makeSaturatedLoad(delay), 1.5, never},
 		"long pauses":                       {healthy, makeSaturatedLoad(700 * time.Millisecond), 0.3, 2 * time.Second},
 		"idle site":                         {[]processorLoad{{tickDelayShare: 0.05}}, Load{TickDelay: delay}, 0, timing.LongThrottlingWindow},
 		"saturated by its own load":         {healthy, makeSaturatedLoad(delay), 1, never},
@@ -86,10 +91,18 @@ func TestOnePauseIsNoThrottling(t *testing.T) {
 	}
 }
 
+func TestJitterThatBeginsAtOneNodeIsNoThrottling(t *testing.T) {
+	f := newThrottlingFixture(processorLoad{processorUsage: 1})
+	f.runTicks(2*time.Second, Load{TickDelay: 50 * time.Millisecond}, 0.5)
+	f.peers[0].load.tickDelayShare = 0.2
+	f.runTicks(time.Minute, Load{TickDelay: 50 * time.Millisecond}, 0.5)
+	require.False(t, f.declaresSlowness())
+}
+
 func TestBacklogOfNeighborHastensVerdictOfVoter(t *testing.T) {
 	for _, hasBacklog := range []bool{false, true} {
 		f := newThrottlingFixture(healthyLoad)
-		f.AddPeer(&Peer{ID: 9, Site: 1, health: membership.Reachable, hasBacklog: hasBacklog})
+		f.AddPeer(&Peer{ID: 9, Site: 1, health: membership.Reachable, load: processorLoad{hasBacklog: hasBacklog}})
 		f.runTicks(time.Second, Load{TickDelay: 50 * time.Millisecond}, 0.3)
 		require.Equal(t, hasBacklog, f.declaresSlowness())
 	}
@@ -125,8 +138,9 @@ func TestHeartbeatCarriesLoadOnlyOnRequest(t *testing.T) {
 		received := ReadHeartbeat(&reader)
 		require.NoError(t, reader.Finish())
 		require.True(t, received.isSlow)
-		require.Equal(t, hasLoad, received.hasBacklog)
+		require.Equal(t, hasLoad, received.load.hasBacklog)
 		require.Equal(t, hasLoad, received.load.tickDelayShare > backlogDelayMargin)
+		require.InDelta(t, sent.load.throughput, received.load.throughput, 1)
 		require.InDelta(t, sent.load.processorUsage, received.load.processorUsage, 1.0/loadScale)
 	}
 }

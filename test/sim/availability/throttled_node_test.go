@@ -135,7 +135,7 @@ func (c *unevenCluster) startBacklog(leader *sim.Process, shard base.ShardID) {
 // requireLaggingFollower checks that p does not take an entry that commits without it.
 func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
 	shard := base.ShardID(0)
-	for p.GetGroup(shard) == nil || c.countVerdicts(c.FindLeader(shard)) > 0 {
+	for c.GetLayout(shard)[topology.SlotPrimaryVoter] != p || c.countVerdicts(c.GetLayout(shard)[topology.SlotLeader]) > 0 {
 		shard++
 	}
 	attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
