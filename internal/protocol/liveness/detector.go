@@ -112,7 +112,7 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 		if p.Site != d.site {
 			continue
 		}
-		sitePeaks = append(sitePeaks, p.peakCount)
+		sitePeaks = append(sitePeaks, max(p.peakCount, int(episodesPerDelayShare*p.load.tickDelayShare)))
 		if p.hasLoad && !p.declaresSlowness {
 			partnerLoads = append(partnerLoads, p.load)
 		}

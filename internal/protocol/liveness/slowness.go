@@ -16,6 +16,9 @@ const (
 	severeDelay = 3 * SlowMargin
 	// episodeFactor is how many times as many episodes as the others of its site a slow node has.
 	episodeFactor = 2
+	// episodesPerDelayShare converts a tickDelayShare to the episodes that such pauses cause on average. The peakCount of a
+	// pausing node can be far below that by chance.
+	episodesPerDelayShare = 100
 	// overloadedPeakCount exceeds every possible number of episodes.
 	overloadedPeakCount = 2*int(timing.SlownessWindow/timing.EpisodeInterval+1) + 1
 	// irregularPeakCount is the least slownessMonitor.peakCount that disables timing.FastSuspectTimeout.

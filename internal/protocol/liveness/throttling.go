@@ -156,7 +156,7 @@ func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []proces
 			}
 		case m.recent.hasBacklog && excessDelay > backlogDelayMargin, hasNeighborBacklog && excessDelay > neighborBacklogDelayMargin:
 			m.startVerdict(now, timing.MinBacklogThrottlingHold)
-		case now.Sub(m.belowMarginAt) >= timing.ShortThrottlingWindow: // Jitter that has just begun needs this time to reach the partners.
+		case now.Sub(m.belowMarginAt) >= timing.ShortThrottlingWindow/2: // Jitter that has just begun needs this time to reach the partners.
 			m.startVerdict(now, timing.SlownessWindow)
 		}
 	} else {

@@ -93,7 +93,7 @@ func TestOnePauseIsNoThrottling(t *testing.T) {
 
 func TestJitterThatBeginsAtOneNodeIsNoThrottling(t *testing.T) {
 	f := newThrottlingFixture(processorLoad{processorUsage: 1})
-	f.runTicks(2*time.Second, Load{TickDelay: 50 * time.Millisecond}, 0.5)
+	f.runTicks(1600*time.Millisecond, Load{TickDelay: 50 * time.Millisecond}, 0.5)
 	f.peers[0].load.tickDelayShare = 0.2
 	f.runTicks(time.Minute, Load{TickDelay: 50 * time.Millisecond}, 0.5)
 	require.False(t, f.declaresSlowness())
@@ -142,5 +142,16 @@ func TestHeartbeatCarriesLoadOnlyOnRequest(t *testing.T) {
 		require.Equal(t, hasLoad, received.load.tickDelayShare > backlogDelayMargin)
 		require.InDelta(t, sent.load.throughput, received.load.throughput, 1)
 		require.InDelta(t, sent.load.processorUsage, received.load.processorUsage, 1.0/loadScale)
+	}
+}
+
+func TestPausesOfPartnersExplainEpisodes(t *testing.T) {
+	for delayShare, expected := range map[float64]bool{0.01: true, 0.1: false} {
+		f := newThrottlingFixture(processorLoad{tickDelayShare: delayShare})
+		for index := range 2 * minSlowEpisodeCount {
+			f.slowness.recordLateExchange(f.now, base.NodeID(index%2), SlowMargin)
+			f.runTicks(timing.EpisodeInterval, Load{}, 1)
+		}
+		require.Equal(t, expected, f.declaresSlowness(), "delayShare=%v", delayShare)
 	}
 }

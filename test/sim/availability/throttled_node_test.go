@@ -138,10 +138,14 @@ func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
 	for c.GetLayout(shard)[topology.SlotPrimaryVoter] != p || c.countVerdicts(c.GetLayout(shard)[topology.SlotLeader]) > 0 {
 		shard++
 	}
-	attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
-	c.RunFor(300 * time.Millisecond)
-	require.Equal(t, command.CodeOK, attempt.Response.Code)
-	require.Less(t, p.GetGroup(shard).GetLastID().Index, attempt.Entry.Index)
+	isLagging := false
+	for range 3 { // An entry can share its frame with an urgent message.
+		attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
+		c.RunFor(300 * time.Millisecond)
+		require.Equal(t, command.CodeOK, attempt.Response.Code)
+		isLagging = isLagging || p.GetGroup(shard).GetLastID().Index < attempt.Entry.Index
+	}
+	require.True(t, isLagging)
 }
 
 // The first node leaves the shards of both to the second. Once that has a backlog, each leads its own, and it follows no other.
