@@ -13,4 +13,4 @@ throttling had caused that queue. The verdict also needed twice the episodes of 
 **Test.** `TestThrottlingVerdict`, `TestRelievedNodeStaysSlowWhileItsTicksAreLate`, `TestSaturationDoesNotEndVerdict`, `TestHandoverPostponesShedding`, and in the simulation
 `TestThrottledNodeHandsOverOnce`, `TestThrottledSiteDoesNotHandOverInCircles` and `TestThrottledPartnersShareTheirLeaderships`.
 
-**Cost.** From cluster version 6 on, a heartbeat has two to four more bytes, and each tick reads the CPU clock. A node whose throttling has caused a backlog gets its roles back 25 s after it at the earliest.
+**Cost.** From cluster version 6 on, a heartbeat has three to seven more bytes, and each tick reads the CPU clock. A node whose throttling has caused a backlog gets its roles back 25 s after it at the earliest.

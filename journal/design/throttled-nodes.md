@@ -27,6 +27,14 @@ A pause in which the process used no CPU time needs no comparison of CPU times, 
 | A thread that spins and measures its gaps | Not built. It starts only while the process runs, and a relieved node stays below its quota |
 | **Tick delay and CPU time against the partners' medians** | A verdict 0.5 to 0.9 s after the onset, and 1.6 s in one run; before, 8 to 12 s |
 
+Three refinements followed:
+
+- With several processors the other threads make up for the event loop. A node on three cores that was paused for 70% of the time still used 0.6 to 0.7 against 1.25, close to the limit of 75%. So a backlog with
+  less throughput than the partners' also counts. In one run of two that made a healthy node slow, during the burst of its partner's handover. It now needs 20% of tick delay, and partners without a backlog.
+- Jitter that had just begun made a node slow before its partners had announced theirs, in the simulation and at a secondary node. A verdict without a backlog now waits 0.5 s, and a neighbor's backlog needs a margin of 15%.
+- `TestBusyHostChangesNoRole` pauses all nodes at random. It failed in 3 of 50 seeds, as it had before, because a node that had not paused was blamed for late heartbeats. Ignoring the exchanges that a peer's
+  announced pause explains made that 5 of 50: it also lowered the partners' counts. Expecting episodes from the partners' tick delay made it 2 of 50.
+
 ## The handover
 
 | Evidence | Change | Result |
@@ -57,5 +65,6 @@ It does so only in sync and without a recent failure. Otherwise each of the two 
 ## Limits
 
 - A quota that the relieved node does not reach is invisible. The node then takes its roles back after 20 s, and hands over again, with twice the wait each time up to 320 s.
-- A processor that is slow but always available, or a guest kernel that counts steal time as CPU time, looks like load. Only late heartbeats find that node, and only without a long queue.
+- A processor that is slow but always available, or a guest kernel that counts steal time as CPU time, is found only by its throughput, and only while its CPU time stays below 125% of its partners'.
+- Two throttled nodes of three cannot carry the load in async, where a majority needs one of them: 39,207 of their writes failed at 35,000 writes/s.
 - Before cluster version 6, heartbeats carry no load, and only late heartbeats count.

@@ -39,7 +39,7 @@
 //     6 one above 60 ms. Not with 4,096 unfinished writes. Reaction: The node declares itself degraded, and its leaderships
 //     move within its site. This lasts 5 s after the cause, doubled at each relapse up to 40 s.
 //   - The node's own ticks are late, and it uses under 75% of the CPU time of its site's median, or did not run at all, or
-//     has a backlog with under 85% of that throughput and under 125% of that CPU time. Its longest pause does not count.
+//     alone has a backlog, with under 85% of that throughput and 125% of that CPU time. Its longest pause does not count.
 //     Limit: For twice the share of the time as at that median, plus 20% of 3 s for 0.5 s; plus 8% of 1 s or 3 s while its writes have
 //     a backlog, or 15% while a neighbor's do. Cluster version 6. Reaction: The same, without pacing during a backlog. This
 //     lasts while the share exceeds the site's by 4%, and then 5 s, or 20 s after a backlog, doubled at each relapse up to 320 s.

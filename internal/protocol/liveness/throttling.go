@@ -21,9 +21,11 @@ const (
 	// A node whose processorUsage is at least fairUsageRatio times that of its site gets as much CPU time as the others.
 	fairUsageRatio = 0.75
 	// With several processors, a throttled node can use as much as they do, because its other threads make up for its event loop.
-	// Below maxSlowUsageRatio, a backlog with less than fairThroughputRatio times their throughput shows that.
-	maxSlowUsageRatio   = 1.25
-	fairThroughputRatio = 0.85
+	// Below maxSlowUsageRatio, a backlog with less than fairThroughputRatio times their throughput shows that, unless
+	// they have one too. The burst that follows a partner's handover stays below minSlowLoopDelayShare.
+	minSlowLoopDelayShare = 0.2
+	maxSlowUsageRatio     = 1.25
+	fairThroughputRatio   = 0.85
 	// peakDelayDecayTime is the time constant of throttlingMonitor.peakDelayShare.
 	peakDelayDecayTime = 10 * time.Second
 )
@@ -128,15 +130,21 @@ func (m *throttlingMonitor) getAnnouncedLoad() processorLoad {
 // with more CPU time, so that two throttled nodes do not hide each other.
 func computeSiteLoad(partnerLoads []processorLoad) processorLoad {
 	var delayShares, usages, throughputs []float64
+	backlogCount := 0
 	for _, load := range partnerLoads {
 		delayShares, usages = append(delayShares, load.tickDelayShare), append(usages, load.processorUsage)
 		throughputs = append(throughputs, load.throughput)
+		if load.hasBacklog {
+			backlogCount++
+		}
 	}
 	slices.Sort(delayShares)
 	slices.Sort(usages)
 	slices.Sort(throughputs)
 	lower, upper := (len(partnerLoads)-1)/2, len(partnerLoads)/2
-	return processorLoad{tickDelayShare: delayShares[lower], processorUsage: usages[upper], throughput: throughputs[upper]}
+	return processorLoad{
+		tickDelayShare: delayShares[lower], processorUsage: usages[upper], throughput: throughputs[upper], hasBacklog: backlogCount > upper,
+	}
 }
 
 // updateVerdict compares this node with partnerLoads, those of the nodes that could take over its roles. hasNeighborBacklog says
@@ -176,8 +184,9 @@ func (m *throttlingMonitor) startVerdict(now env.Instant, minHold time.Duration)
 // computeExcessDelay returns the share of tick delay that neither the node's own load nor the jitter of its site explains.
 func (l processorLoad) computeExcessDelay(site processorLoad) float64 {
 	delayShare := l.pauseShare
-	completesLess := l.hasBacklog && l.throughput < fairThroughputRatio*site.throughput
-	if l.processorUsage < fairUsageRatio*site.processorUsage || completesLess && l.delayedUsage < maxSlowUsageRatio*site.processorUsage {
+	completesLess := l.hasBacklog && !site.hasBacklog && l.throughput < fairThroughputRatio*site.throughput
+	hasSlowLoop := completesLess && l.tickDelayShare > minSlowLoopDelayShare && l.delayedUsage < maxSlowUsageRatio*site.processorUsage
+	if hasSlowLoop || l.processorUsage < fairUsageRatio*site.processorUsage {
 		delayShare = l.tickDelayShare
 	}
 	return delayShare - delayShareFactor*site.tickDelayShare

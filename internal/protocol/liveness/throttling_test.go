@@ -69,6 +69,8 @@ func TestThrottlingVerdict(t *testing.T) {
 		"only its event loop lacks time":    {faster, makeSaturatedLoad(delay), 1, time.Second},
 		"slowest node of a closed loop":     {asFast, makeSaturatedLoad(delay), 1, never},
 		"costly requests":                   {faster, makeSaturatedLoad(delay), 1.5, never},
+		"burst of a partner's handover":     {[]processorLoad{{processorUsage: 1, throughput: 8000}}, makeSaturatedLoad(8 * time.Millisecond), 1, never},
+		"partner has a backlog too":         {[]processorLoad{{processorUsage: 1, throughput: 8000, hasBacklog: true}}, makeSaturatedLoad(delay), 1, never},
 		"long pauses":                       {healthy, makeSaturatedLoad(700 * time.Millisecond), 0.3, 2 * time.Second},
 		"idle site":                         {[]processorLoad{{tickDelayShare: 0.05}}, Load{TickDelay: delay}, 0, timing.LongThrottlingWindow},
 		"saturated by its own load":         {healthy, makeSaturatedLoad(delay), 1, never},
