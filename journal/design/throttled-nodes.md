@@ -30,7 +30,8 @@ A pause in which the process used no CPU time needs no comparison of CPU times, 
 Three refinements followed:
 
 - With several processors the other threads make up for the event loop. A node on three cores that was paused for 70% of the time still used 0.6 to 0.7 against 1.25, close to the limit of 75%. So a backlog with
-  less throughput than the partners' also counts. In one run of two that made a healthy node slow, during the burst of its partner's handover. It now needs 20% of tick delay, and partners without a backlog.
+  less throughput than the partners' also counts. In two runs of three, a healthy node then became slow during the burst of its partner's handover, with 12% of tick delay.
+  That rule now needs 20%, and partners without a backlog. Beside a slow partner, every verdict needs a margin of 20%.
 - Jitter that had just begun made a node slow before its partners had announced theirs, in the simulation and at a secondary node. A verdict without a backlog now waits 0.5 s, and a neighbor's backlog needs a margin of 15%.
 - `TestBusyHostChangesNoRole` pauses all nodes at random. It failed in 3 of 50 seeds, as it had before, because a node that had not paused was blamed for late heartbeats. Ignoring the exchanges that a peer's
   announced pause explains made that 5 of 50: it also lowered the partners' counts. Expecting episodes from the partners' tick delay made it 2 of 50.

@@ -103,7 +103,7 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 	d.measureOverload(now)
 	var sitePeaks []int
 	var partnerLoads []processorLoad
-	hasNeighborBacklog := false
+	var hasNeighborBacklog, hasSlowPartner bool
 	for _, p := range d.peers {
 		if !p.health.Has(membership.Reachable) {
 			continue
@@ -113,12 +113,13 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 			continue
 		}
 		sitePeaks = append(sitePeaks, max(p.peakCount, int(episodesPerDelayShare*p.load.tickDelayShare)))
+		hasSlowPartner = hasSlowPartner || p.declaresSlowness
 		if p.hasLoad && !p.declaresSlowness {
 			partnerLoads = append(partnerLoads, p.load)
 		}
 	}
 	d.slowness.updateVerdict(now, sitePeaks)
-	d.throttling.updateVerdict(now, partnerLoads, hasNeighborBacklog)
+	d.throttling.updateVerdict(now, partnerLoads, hasNeighborBacklog, hasSlowPartner)
 	return d.declaresSlowness()
 }
 

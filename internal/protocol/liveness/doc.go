@@ -41,7 +41,8 @@
 //   - The node's own ticks are late, and it uses under 75% of the CPU time of its site's median, or did not run at all, or
 //     alone has a backlog, with under 85% of that throughput and 125% of that CPU time. Its longest pause does not count.
 //     Limit: For twice the share of the time as at that median, plus 20% of 3 s for 0.5 s; plus 8% of 1 s or 3 s while its writes have
-//     a backlog, or 15% while a neighbor's do. Cluster version 6. Reaction: The same, without pacing during a backlog. This
+//     a backlog, or 15% while a neighbor's do, and 20% if a partner is slow already.
+//     Cluster version 6. Reaction: The same, without pacing during a backlog. This
 //     lasts while the share exceeds the site's by 4%, and then 5 s, or 20 s after a backlog, doubled at each relapse up to 320 s.
 //   - A peer's probe is late, and takes 3 times as long as that of another peer in its site. Limit: 600 ms; 2 s during an
 //     overload, or within 5 s of the peer's return. Reaction: The peer is told, and degraded for 5 s. One in the other site

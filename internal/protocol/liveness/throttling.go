@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -148,8 +149,18 @@ func computeSiteLoad(partnerLoads []processorLoad) processorLoad {
 }
 
 // updateVerdict compares this node with partnerLoads, those of the nodes that could take over its roles. hasNeighborBacklog says
-// that a neighbor has a backlog of writes, which may wait for this node's vote.
-func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []processorLoad, hasNeighborBacklog bool) {
+// that a neighbor has a backlog of writes, which may wait for this node's vote. hasSlowPartner says that a node of this site
+// has handed over, which can explain the backlog of this one.
+func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []processorLoad, hasNeighborBacklog, hasSlowPartner bool) {
+	margin := math.Inf(1)
+	switch {
+	case hasSlowPartner && (m.recent.hasBacklog || hasNeighborBacklog):
+		margin = sustainedDelayMargin
+	case m.recent.hasBacklog:
+		margin = backlogDelayMargin
+	case hasNeighborBacklog:
+		margin = neighborBacklogDelayMargin
+	}
 	if len(partnerLoads) > 0 {
 		site := computeSiteLoad(partnerLoads)
 		excessDelay := max(m.recent.computeExcessDelay(site), m.sustained.computeExcessDelay(site))
@@ -162,7 +173,7 @@ func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []proces
 			if m.sustained.tickDelayShare > site.tickDelayShare+recoveryDelayMargin {
 				m.exceededAt = now
 			}
-		case m.recent.hasBacklog && excessDelay > backlogDelayMargin, hasNeighborBacklog && excessDelay > neighborBacklogDelayMargin:
+		case excessDelay > margin:
 			m.startVerdict(now, timing.MinBacklogThrottlingHold)
 		case now.Sub(m.belowMarginAt) >= timing.ShortThrottlingWindow/2: // Jitter that has just begun needs this time to reach the partners.
 			m.startVerdict(now, timing.SlownessWindow)

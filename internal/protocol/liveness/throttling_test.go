@@ -157,3 +157,12 @@ func TestPausesOfPartnersExplainEpisodes(t *testing.T) {
 		require.Equal(t, expected, f.declaresSlowness(), "delayShare=%v", delayShare)
 	}
 }
+
+func TestHandoverOfPartnerExplainsBacklog(t *testing.T) {
+	for _, isPartnerSlow := range []bool{false, true} {
+		f := newThrottlingFixture(processorLoad{processorUsage: 1}, processorLoad{processorUsage: 1})
+		f.peers[0].declaresSlowness = isPartnerSlow
+		f.runTicks(timing.SlowHandoverTimeout, makeSaturatedLoad(8*time.Millisecond), 0.7)
+		require.Equal(t, !isPartnerSlow, f.declaresSlowness())
+	}
+}
