@@ -63,6 +63,21 @@ The long stalls followed a handover to the partner just before that partner's ow
 While it drops entries, the shards that it follows have three current copies. They commit as before, because a frame that a commit waits for is never dropped.
 It does so only in sync and without a recent failure. Otherwise each of the two can need the other for a majority, and neither would resume its catch-up.
 
+## Result
+
+One primary node is paused for 70% of the time, in pauses with a mean of 30 ms, at 80,000 writes/s for 10 s. The other nodes pause for 6%. The machine's load average was 80 to 120.
+
+| | Failed writes | Longest stall, s |
+|---|---|---|
+| dc4230ee, alternately | 178,702; 228,099; 193,804 | 3.3; 6.7; 4.6 |
+| This design, alternately | 0; 0; 0 | 4.8; 2.5; 5.6 |
+| Two more runs | 0; 0 | 0.6; 2.1 |
+| At 70,000 writes/s for 35 s, with and without the others' pauses | 0; 0 | 1.1; 1.5 |
+| Two of the three nodes, at 50,000 writes/s | 0 | 2.7 |
+
+Each throttled node handed over once. In the runs with 4.8 and 5.6 s, the latency was above 2 s before the fault, while builds shared the generator's cores. In the run with 0.6 s, the node had
+already handed over when the load began, with 9% of tick delay and a backlog. The target of 2 s is not met in every run: the verdict takes 0.5 to 1.3 s, and the queue must then be redirected by the throttled node itself.
+
 ## Limits
 
 - A quota that the relieved node does not reach is invisible. The node then takes its roles back after 20 s, and hands over again, with twice the wait each time up to 320 s.

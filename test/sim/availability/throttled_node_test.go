@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -162,5 +164,16 @@ func TestThrottledPartnersShareTheirLeaderships(t *testing.T) {
 			require.Same(t, first, c.FindLeader(0))
 			require.Positive(t, c.countLeaderships(second, second))
 		}
+	})
+}
+
+// No replica moves away from a slow node, so the shards that two of them share keep waiting for one.
+func TestKnownIssueThrottledPartnersDelayTheirShards(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		c.throttlePartners(t)
+		c.RunFor(time.Minute / 2)
+		leader := c.FindLeader(0)
+		require.NotNil(t, leader)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, c.throttlingPeriods[leader]) })
 	})
 }
