@@ -76,7 +76,8 @@ One primary node is paused for 70% of the time, in pauses with a mean of 30 ms, 
 | Two of the three nodes, at 50,000 writes/s | 0 | 2.7 |
 
 Each throttled node handed over once. In the runs with 4.8 and 5.6 s, the latency was above 2 s before the fault, while builds shared the generator's cores. In the run with 0.6 s, the node had
-already handed over when the load began, with 9% of tick delay and a backlog. The target of 2 s is not met in every run: the verdict takes 0.5 to 1.3 s, and the queue must then be redirected by the throttled node itself.
+already handed over before the fault: by mistake, a node of a second cluster shared its core. That other node got no verdict, and refused 34,435 writes in 3.4 s. Its partners ran on contended
+cores, so their tick delay probably hid its own; that was not traced. The target of 2 s is not met in every run: the verdict takes 0.5 to 1.3 s, and the queue must then be redirected by the throttled node itself.
 
 ## Limits
 
