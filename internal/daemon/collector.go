@@ -32,9 +32,12 @@ const (
 	minEarlyAllocationSize = 4 << 20
 )
 
-// startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
+// isCollectorTuned is false if the operator has set GOGC.
+func isCollectorTuned() bool { return os.Getenv("GOGC") == "" }
+
+// startCollectorTuning sets the headroom after every collection, and starts the early ones.
 func startCollectorTuning(cacheSize int64) {
-	if os.Getenv("GOGC") == "" {
+	if isCollectorTuned() {
 		tuneCollector(cacheSize)
 		go runEarlyCollections()
 	}
@@ -46,17 +49,22 @@ func readRuntimeMetric(name string) int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-func tuneCollector(cacheSize int64) {
+func setHeapHeadroom(cacheSize int64) {
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize) / liveSize))
+	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize, outageHeadroom.Load()) / liveSize))
+}
+
+func tuneCollector(cacheSize int64) {
+	setHeapHeadroom(cacheSize)
 	// The cleanup of an unreachable object runs after the next collection.
 	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
 }
 
-// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom.
-func computeHeapHeadroom(liveSize, cacheSize int64) int64 {
+// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom, unless
+// outageSize requires that.
+func computeHeapHeadroom(liveSize, cacheSize, outageSize int64) int64 {
 	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
-	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
+	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor+outageSize, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
 }
 
 // heapCounters are totals since the start of the process.
@@ -70,7 +78,7 @@ func runEarlyCollections() {
 	for interval := minEarlyInterval; ; {
 		start := readHeapCounters()
 		time.Sleep(interval)
-		if isEarlyCollectionDue(start, readHeapCounters()) {
+		if outageHeadroom.Load() == 0 && isEarlyCollectionDue(start, readHeapCounters()) {
 			startedAt := time.Now()
 			runtime.GC()
 			interval = max(minEarlyInterval, earlyIntervalFactor*time.Since(startedAt))

@@ -119,6 +119,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.applyQueues.observeProgress(p.now)
+	p.expireStripes(p.now)
 	p.measureContention()
 	p.outageRoundInterval = computeOutageRoundInterval(p.identity.StateID.GetMode(), p.traffic.GetRecentWriteRate(), p.scheduler.GetUsualLatency())
 	p.repair.AdvanceRepairs()

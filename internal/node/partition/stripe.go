@@ -3,8 +3,10 @@ package partition
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/protocol/membership"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -13,6 +15,10 @@ import (
 
 // maxStripeCount is the limit of stripeTable.stripeIndexes.
 const maxStripeCount = 1 << 8
+
+// stripeLifetime bounds the reuse of the buffers of stripes. They keep the capacity of their largest step, such as the
+// backlog of a mode switch, and each garbage collection scans all of it.
+const stripeLifetime = 5 * time.Second
 
 // stripe is the mutable state that the replicas on one thread share. See parallel_step.go.
 type stripe struct {
@@ -74,6 +80,8 @@ type stripeTable struct {
 	sorter        inputSorter
 	// isMerging is set from the end of a step's parallel part until its buffers are free again.
 	isMerging bool
+	// stripesExpireAt is when expireStripes next drops the array of activeStripes.
+	stripesExpireAt env.Instant
 }
 
 func (t *stripeTable) getStripe(shard base.ShardID) *stripe {
@@ -103,6 +111,13 @@ func (t *stripeTable) activateStripes(count int, maxShard base.ShardID) {
 		}
 		s.inputs, remaining = remaining[:end], remaining[end:]
 		s.output.syncUrgency, s.postponedIndexes = urgencyLazy, s.postponedIndexes[:0]
+	}
+}
+
+// expireStripes runs at every tick.
+func (t *stripeTable) expireStripes(now env.Instant) {
+	if t.assertSerial(); now >= t.stripesExpireAt {
+		t.activeStripes, t.stripesExpireAt = nil, now.Add(stripeLifetime)
 	}
 }
 

@@ -11,6 +11,13 @@ import (
 // maxSpareCount covers the open batch and the one in flight. With fewer, a busy log grows a new buffer for most writes.
 const maxSpareCount = 2
 
+// An array of over minOversizedWaiterCount waiters is dropped once a batch uses less than 1/oversizedWaiterDivisor of it. The
+// backlog of one stall would otherwise prolong every later garbage collection.
+const (
+	minOversizedWaiterCount = 4096
+	oversizedWaiterDivisor  = 64
+)
+
 // Buffer collects records in batches. A Writer has one. Another thread can fill its own, starting from the zero value,
 // for Writer.DrainBuffer.
 type Buffer[Waiter any] struct {
@@ -97,6 +104,9 @@ func (r *Buffer[Waiter]) AppendWaiter(waiter Waiter) {
 
 func (r *Buffer[Waiter]) recycleBatch(b *batch[Waiter]) {
 	if cap(b.payload) <= maxReusedPayloadSize && len(r.spares) < maxSpareCount {
+		if cap(b.waiters) > max(minOversizedWaiterCount, oversizedWaiterDivisor*len(b.waiters)) {
+			b.waiters = nil
+		}
 		clear(b.waiters)
 		b.waiters, b.callbacks = b.waiters[:0], nil
 		r.spares = append(r.spares, b)

@@ -1,0 +1,24 @@
+package daemon
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCheckpointCollectsOnlyIfNextIntervalExceedsHeadroom(t *testing.T) {
+	const releasedSize = 400 << 20
+	collector := newOutageCollector(0)
+	defer collector.finishInterval(0, 0)
+	countCollections := func(releasedSize, allocatedSize int64) int64 {
+		runtime.GC()
+		start := readHeapCounters()
+		collector.finishInterval(releasedSize, allocatedSize)
+		return readHeapCounters().collectionCount - start.collectionCount
+	}
+	require.Zero(t, countCollections(releasedSize, releasedSize), "the released entries become headroom")
+	require.EqualValues(t, 1, countCollections(releasedSize, 4*releasedSize))
+	require.Zero(t, countCollections(minReleasedSize-1, 4*releasedSize), "the checkpoint has archived little")
+	require.Zero(t, outageHeadroom.Load())
+}
