@@ -78,7 +78,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	}
 	basis := offline.NewBasis(p.findQuarantinedStores(quarantineNames), p.Logger)
 	defer basis.CloseStores()
-	collector := newOutageCollector(p.Self.CacheSize)
+	collector := newOutageCollector(p.Self.CacheSize, machineLoop)
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Options: agent.Options{
 			Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,

@@ -5,11 +5,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/env"
 )
+
+type oneProcessorMeter struct{}
+
+func (oneProcessorMeter) ReadResourceUsage() (env.ResourceUsage, error) {
+	return env.ResourceUsage{ProcessorLimit: 1}, nil
+}
 
 func TestCheckpointCollectsOnlyIfNextIntervalExceedsHeadroom(t *testing.T) {
 	const releasedSize = 400 << 20
-	collector := newOutageCollector(0)
+	collector := newOutageCollector(0, oneProcessorMeter{})
+	processorCount := runtime.GOMAXPROCS(0)
 	defer collector.finishInterval(0, 0)
 	countCollections := func(releasedSize, allocatedSize int64) int64 {
 		runtime.GC()
@@ -21,4 +30,5 @@ func TestCheckpointCollectsOnlyIfNextIntervalExceedsHeadroom(t *testing.T) {
 	require.EqualValues(t, 1, countCollections(releasedSize, 4*releasedSize))
 	require.Zero(t, countCollections(minReleasedSize-1, 4*releasedSize), "the checkpoint has archived little")
 	require.Zero(t, outageHeadroom.Load())
+	require.Equal(t, processorCount, runtime.GOMAXPROCS(0))
 }

@@ -21,7 +21,7 @@ const (
 	// sampleSize bytes of the in-memory log give the mean entry size for an estimate.
 	sampleSize = 8 << 10
 	// A response yields the processor after each readStepSize bytes, like other work with readDebt.
-	readStepSize = 128 << 10
+	readStepSize = engine.MaxStepCost
 	readDebt     = engine.MaxDebt / 2
 )
 
@@ -204,9 +204,13 @@ func (s *server) finishWait(owner *peer) {
 	var err error
 	buffers := responseBufferPool.Get().(*responseBuffers)
 	env.SubmitFunc(s.environment, owner.getReadQueue(), func() {
-		payload, err = current.readResponse(s.store, buffers, func() { owner.yielder.YieldProcessor(s.environment, readDebt) })
+		yield := func() { owner.yielder.YieldProcessor(s.environment, readDebt) }
+		payload, err = current.readResponse(s.store, buffers, yield)
 		readSize = len(payload)
 		if err == nil && owner.isRemote {
+			if readSize >= readStepSize {
+				yield()
+			}
 			payload = owner.compressor.compressResponse(current.request.id, payload)
 		}
 	}, func() {
@@ -274,6 +278,9 @@ func (j *job) readResponse(store *kv.Store, buffers *responseBuffers, yield func
 			return nil, fmt.Errorf("read catch-up data of shard=%d: %w", j.parts[i].shard, err)
 		}
 		usedSize += size
+	}
+	if usedSize >= readStepSize {
+		yield()
 	}
 	// An array that grew with each entry would be copied about 20 times on the way to 1 MiB.
 	buffers.payload = slices.Grow(buffers.payload[:0], usedSize+usedSize/8+responseOverhead+resultOverhead*len(j.results))

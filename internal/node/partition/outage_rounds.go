@@ -14,7 +14,7 @@ const (
 	// outageIntervalPerWrite applies to each write of the last second, so that a light load waits for no round.
 	outageIntervalPerWrite = time.Microsecond
 	// outageLatencyShare of the node's usual p99 in sync bounds the interval.
-	outageLatencyShare     = 0.6
+	outageLatencyShare     = 0.5
 	maxOutageRoundInterval = lazyDelay / 2
 )
 

@@ -41,9 +41,9 @@ func TestBusyNodeLengthensRoundsOutsideSync(t *testing.T) {
 		latency, expected time.Duration
 	}{
 		{"sync", base.ModeSync, 10000, 20 * time.Millisecond, 0},
-		{"limited by the rate", base.ModeAsync, 10000, 20 * time.Millisecond, 10 * time.Millisecond},
+		{"limited by the rate", base.ModeAsync, 10000, 30 * time.Millisecond, 10 * time.Millisecond},
 		{"light load", base.ModeAsync, 200, 20 * time.Millisecond, 200 * time.Microsecond},
-		{"limited by the latency in sync", base.ModeAsync, 10000, 4 * time.Millisecond, 2400 * time.Microsecond},
+		{"limited by the latency in sync", base.ModeAsync, 10000, 4 * time.Millisecond, 2 * time.Millisecond},
 		{"saturated", base.ModeAsync, 50000, time.Second, maxOutageRoundInterval},
 	} {
 		interval := measureRoundInterval(t, test.mode, test.writeRate, test.latency)
