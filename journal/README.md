@@ -23,6 +23,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Write latency during catch-up](design/catch-up-latency.md)
 - [Catch-up: log replay or key deltas](design/catch-up-log-or-delta.md)
 - [Catch-up: pacing](design/catch-up-pacing.md)
+- [Catch-up: spare capacity and the choice of source](design/catch-up-spare-capacity.md)
 - [Dense nodes](design/dense-nodes.md)
 - [Catch-up: making every transfer finish](design/catch-up-termination.md)
 - [Packages of the command line](design/cli-packages.md)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -121,4 +122,29 @@ func TestSourceServesOldestPullerFirstWithoutStarvingOthers(t *testing.T) {
 		require.Less(t, now.Sub(newer.admittedAt), maxTurnDuration)
 	}
 	require.Less(t, newerTurnCount, turnCount/20)
+}
+
+// Each source changes its speed every second, and the follower lacks the entries of some shards.
+func TestCatchUpFromUnevenSourcesFinishesWithoutImages(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const budget, backlogEntryCount = 128 << 10, 1200
+		shardCount := rapid.IntRange(1, 150).Draw(t, "shardCount")
+		c, backlogSize := newLaggingCluster(t, slices.Repeat([]int{backlogEntryCount / shardCount}, shardCount))
+		for shard := range base.ShardID(rapid.IntRange(0, shardCount).Draw(t, "trimmedCount")) {
+			c.nodes[followerNode].discardLog(shard)
+		}
+		c.limitLink(budget)
+		c.startCatchUp(voterNode)
+		delays := rapid.SampledFrom([]time.Duration{0, 30 * time.Millisecond, 200 * time.Millisecond})
+		for second := 0; len(c.nodes[voterNode].manager.puller.transfers) > 0; second++ {
+			require.Less(t, second, 120, "transfers did not finish")
+			c.nodes[leaderNode].extraTaskDuration = delays.Draw(t, "leaderDelay")
+			c.nodes[followerNode].extraTaskDuration = delays.Draw(t, "followerDelay")
+			c.runFor(time.Second)
+		}
+		c.requireCaughtUp(voterNode)
+		require.Zero(t, c.nodes[voterNode].installCount)
+		require.LessOrEqual(t, c.sumLinkSize(voterNode), backlogSize*13/10)
+		require.LessOrEqual(t, c.computeMaxWindowSize(), budget)
+	})
 }
