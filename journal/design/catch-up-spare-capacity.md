@@ -55,7 +55,29 @@ A temporary build held one of three sources at the pacer's floor: 15,000 operati
 
 ## Result
 
-RESULT
+Three runs of each build in turn, with a cut of 60 s. No operation failed after the heal. The jitter begins with the cut, so async, not sync, is the reference for the latency.
+
+| | dc4230ee | Now |
+|---|---|---|
+| Heal to sync at 6,000 operations/s, s | 29, 30, 30 | 11, 11, 11 |
+| p99 in async; in catch-up, ms | 40, 45, 39; 44, 47, 43 | 39, 40, 42; 49, 51, 51 |
+| Heal to sync at 20,000 operations/s, s | 62, 62, 62 | 19, 18, 18 |
+| p99 in async; in catch-up, ms | 87, 67, 59; 123, 94, 89 | 80, 82, 60; 149, 116, 105 |
+| Age of the secondary snapshot 15 s after the heal, s | 62, 62, 62 | 11, 7, 10 |
+
+The faster catch-up thus raises the p99 by about 15% while it lasts. Here both sites share the six cores.
+
+**Nodes without spare CPU.** `bench/catch-up.py` ran with four one-core nodes, a cut of 30 s and a timeout of 40 s. The p99 of sync ranged from 89 to 199 ms, so these runs rank nothing.
+
+| Load | Build | Ratio in catch-up | Heal to sync, s | Failed operations |
+|---|---|---|---|---|
+| 50% of the peak | Before this change | 0.72 | 25 | 0 |
+| | Now | 1.23 | 17 | 0 |
+| 80% | dc4230ee | 2.12 | Over 40 | 0 |
+| | Now, with this change switched off | 1.66; 2.51 | 39; over 40 | 0; 67,752 |
+| | Now | 2.49; 1.25; 1.35 | 27; over 40; 32 | 46,704; 0; 0 |
+
+**The factor of 2 is not shown at 80%.** Those nodes have no spare rate, and use 95% of their core in async already. The failures were not traced. In the run that recorded them, leaderships moved and one node refused requests as `overloaded`.
 
 ## What stands in the way
 
