@@ -84,5 +84,7 @@ The faster catch-up thus raises the p99 by about 15% while it lasts. Here both s
 - The link budget. Pullers waited for it for 13 to 14 s of a catch-up of 16 s, and used about 90% of it.
 - The secondary snapshot trails the copied bytes by about 2 s of the catch-up, which at four times the rate of the writes is 8 s of them. A round of slices takes 1.5 s, and the learners hear of an epoch once a second.
   A catch-up of a few seconds therefore still ends before the snapshot has followed it. Smaller slices would cost the source more reads.
+- On evenly busy nodes the moves cost more than they gain, because a follower's archive takes one read for each entry. On six one-core nodes at 30,000 operations/s, a source's work was 5, 7 and 8% of its core, with ratios of 1.5, 1.6 and 1.8.
+  Without moves it was 2 to 5%, with ratios of 1.3 to 2.0 in builds that also differed in their garbage collection. A puller often has one leader only, so it cannot see that the others are as slow. Sources would have to report their own backlog of requests.
 - A slow machine in the secondary site cannot be bypassed, because sync needs its replicas.
 - The simulation has no resource counters, so the spare rate is zero there. The rule for the disk has only a modelled test.
