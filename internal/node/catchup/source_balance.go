@@ -21,6 +21,8 @@ const (
 	maxAvailableSaturation = 0.5
 	// A source that leaves a request unanswered for maxResponseDelay counts as saturated, however few it has.
 	maxResponseDelay = 100 * time.Millisecond
+	// busySiteInterval spans the cycles in which the pacer of a busy source lowers and raises its rate.
+	busySiteInterval = 10 * time.Second
 	// maxMoveVisitCount bounds the transfers of one source that a sweep considers.
 	maxMoveVisitCount = 32
 )
@@ -37,6 +39,9 @@ func (p *puller) balanceSources(now env.Instant) {
 		case !target.isRemote:
 		case p.isSaturated(target) || len(target.requests) > 0 && now.Sub(target.requests[0].sentAt) >= maxResponseDelay:
 			target.saturation += saturationWeight * (1 - target.saturation)
+			if target.saturation > maxSaturation {
+				target.saturatedAt = now
+			}
 		// While other sources use the whole budget, the puller learns nothing about this one.
 		case len(target.queue) == 0 || now.Sub(target.progressAt) < sweepInterval:
 			target.saturation -= saturationWeight * target.saturation
@@ -50,7 +55,7 @@ func (p *puller) balanceSources(now env.Instant) {
 // moveOldestTransfers reports whether it has moved any transfer away from busy. It also precedes each request, which would
 // otherwise tie the oldest transfers to that source again.
 func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
-	if busy.saturation <= maxSaturation {
+	if busy.saturation <= maxSaturation || p.isSiteBusy(p.environment.GetInstant()) {
 		return false
 	}
 	// The start of the heap has the lowest epochs.
@@ -62,6 +67,22 @@ func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
 		}
 	}
 	return hasMoved
+}
+
+// isSiteBusy reports whether several sources of the other site, and most of them, were saturated within
+// busySiteInterval. Their load is then that of the whole site. A move would raise it, because a follower reads each entry separately.
+func (p *puller) isSiteBusy(now env.Instant) bool {
+	busyCount, remoteCount := 0, 0
+	for _, candidate := range p.sources {
+		if !candidate.isRemote {
+			continue
+		}
+		remoteCount++
+		if candidate.saturatedAt != 0 && now.Sub(candidate.saturatedAt) < busySiteInterval {
+			busyCount++
+		}
+	}
+	return busyCount > max(remoteCount/2, 1)
 }
 
 // findAlternativeSource returns the least saturated other source that would serve t before its own transfers, or zero.
