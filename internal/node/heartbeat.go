@@ -26,6 +26,7 @@ type heartbeatState struct {
 	isStallAnnounced, isNetworkStalled bool
 	// isSlow is set if the node was slow at the last tick.
 	isSlow bool
+	steal  stealMeter
 	// crossSiteHeartbeatSize is the size of all heartbeats and probes that went to the other site.
 	crossSiteHeartbeatSize uint64
 	// remoteStateID is the highest state ID in a heartbeat from the other site. It is evidence for a promotion.
@@ -97,7 +98,8 @@ func (n *Node) detectFailures(delay time.Duration) {
 	n.partition.SetTimeoutExtension(detector.GetDiskTimeoutExtension())
 	n.peers.updatePeers(n.now)
 	load := n.partition.DescribeLoad()
-	load.TickDelay, load.ProcessorTime = delay, n.environment.GetProcessorTime()
+	n.steal.runTick(n.now, n.environment)
+	load.TickDelay, load.ProcessorTime, load.StealShare = delay, n.environment.GetProcessorTime(), n.steal.getShare()
 	detector.ObserveLoad(n.now, load)
 	if isSlow := detector.UpdateSlowness(n.now); isSlow != n.isSlow {
 		n.isSlow = isSlow

@@ -23,7 +23,7 @@ A pause in which the process used no CPU time needs no comparison of CPU times, 
 | Option | Judgment |
 |---|---|
 | Hand over when this node has a backlog and its partners have none | Not built. The window of a closed loop gathers at the slowest node, however small the difference |
-| Steal time, run queue delay or pressure from `/proc` | Not built. They miss pauses and quotas, or count the node's own threads |
+| Steal time, run queue delay or pressure from `/proc` | They miss pauses and quotas, or count the node's own threads. [Steal time](#steal-time) was added later |
 | A thread that spins and measures its gaps | Not built. It starts only while the process runs, and a relieved node stays below its quota |
 | **Tick delay and CPU time against the partners' medians** | A verdict 0.5 to 0.9 s after the onset, and 1.6 s in one run; before, 8 to 12 s |
 
@@ -79,9 +79,23 @@ Each throttled node handed over once. In the runs with 4.8 and 5.6 s, the latenc
 already handed over before the fault: by mistake, a node of a second cluster shared its core. That other node got no verdict, and refused 34,435 writes in 3.4 s. Its partners ran on contended
 cores, so their tick delay probably hid its own; that was not traced. The target of 2 s is not met in every run: the verdict takes 0.5 to 1.3 s, and the queue must then be redirected by the throttled node itself.
 
+## Steal time
+
+Signals modelled the fault above, and real hosts behave differently. On 60 virtual machines, one primary node lost 56 to 74% of its time for minutes. Without roles its tick delay was 0 to 8%, so it took them back.
+With them it used 1.1 cores by its own count, because the guest counts steal time as CPU time. It had no verdict for 38 s, and refused 58,314 writes.
+
+The kernel's steal time separates that case. These are the medians of a leader's own share of a write, without the wait for a voter, over all 2 s samples of the 30 primary nodes.
+
+| Steal time | Below 10% | 20 to 30% | 40 to 50% | 50 to 60% | 60 to 70% |
+|---|---|---|---|---|---|
+| 60,000 writes/s | 0.9 ms | 2.3 ms | 5.9 ms | 10 ms | 21 ms |
+| 200,000 to 250,000 writes/s | 3.3 ms | 7.7 ms | 22 ms | 43 ms | 120 ms |
+
+A node is therefore also throttled after two seconds above 50%, if that is 25 points above its partners. It stays so above 35%. `TestStealTimeDecidesWithoutLateTicks` and `TestRelievedNodeStaysSlowWhileItsTimeIsStolen` show both.
+
 ## Limits
 
 - A quota that the relieved node does not reach is invisible. The node then takes its roles back after 20 s, and hands over again, with twice the wait each time up to 320 s.
-- A processor that is slow but always available, or a guest kernel that counts steal time as CPU time, is found only by its throughput, and only while its CPU time stays below 125% of its partners'.
+- A processor that is slow but always available, or a hypervisor that reports no steal time, is found only by its throughput, and only while its CPU time stays below 125% of its partners'.
 - Two throttled nodes of three cannot carry the load in async, where a majority needs one of them: 39,207 of their writes failed at 35,000 writes/s.
 - Before cluster version 6, heartbeats carry no load, and only late heartbeats count.

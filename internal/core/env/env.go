@@ -171,6 +171,8 @@ type ResourceUsage struct {
 	ProcessorLimit float64
 	// IdleTime is that of the processors that may run the process. It excludes the time that a hypervisor has withheld.
 	IdleTime time.Duration
+	// MeanStealTime is that withheld time, as the mean of those processors.
+	MeanStealTime time.Duration
 	// OwnTime is the processor time of the process.
 	OwnTime time.Duration
 	// DiskReadSize counts the bytes that the process has read from devices, as opposed to the page cache.

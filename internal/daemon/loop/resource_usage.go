@@ -38,6 +38,7 @@ func (l *Loop) ReadResourceUsage() (env.ResourceUsage, error) {
 	for number, times := range stat.CPU {
 		if affinity.IsSet(int(number)) {
 			usage.IdleTime += time.Duration((times.Idle + times.Iowait) * float64(time.Second))
+			usage.MeanStealTime += time.Duration(times.Steal * float64(time.Second) / float64(affinity.Count()))
 		}
 	}
 	usage.ProcessorLimit = min(float64(min(affinity.Count(), runtime.GOMAXPROCS(0))), readProcessorQuota(os.DirFS("/sys/fs/cgroup"), listCgroups(proc)))

@@ -130,7 +130,7 @@ func (d *Detector) DescribeSlowness() []any {
 	return []any{
 		"slow", d.declaresSlowness(), "throttled", d.throttling.isThrottled, "late_episode_count", len(d.slowness.episodes),
 		"tick_delay_percent", int(100 * d.throttling.recent.tickDelayShare), "cpu_percent", int(100 * d.throttling.recent.processorUsage),
-		"has_backlog", d.throttling.recent.hasBacklog,
+		"steal_percent", int(100 * d.throttling.recent.stealShare), "has_backlog", d.throttling.recent.hasBacklog,
 	}
 }
 

@@ -98,6 +98,7 @@ func AppendHeartbeat(buffer []byte, h *Heartbeat) []byte {
 	if h.HasLoad {
 		buffer = codec.AppendUvarint(buffer, uint64(h.load.tickDelayShare*loadScale))
 		buffer = codec.AppendUvarint(buffer, uint64(h.load.processorUsage*loadScale))
+		buffer = codec.AppendUvarint(buffer, uint64(h.load.stealShare*loadScale))
 		buffer = codec.AppendUvarint(buffer, uint64(h.load.throughput))
 	}
 	buffer = codec.AppendUvarint(buffer, len(h.steadyPeers))
@@ -130,6 +131,7 @@ func ReadHeartbeat(reader *codec.Reader) Heartbeat {
 	if h.HasLoad {
 		h.load.tickDelayShare = float64(reader.ReadUvarint()) / loadScale
 		h.load.processorUsage = float64(reader.ReadUvarint()) / loadScale
+		h.load.stealShare = float64(reader.ReadUvarint()) / loadScale
 		h.load.throughput = float64(reader.ReadUvarint())
 	}
 	for range reader.ReadCount() {

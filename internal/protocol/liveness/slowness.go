@@ -64,6 +64,8 @@ func (m *slownessMonitor) recordLateExchange(now env.Instant, peer base.NodeID, 
 type Load struct {
 	// TickDelay is how late the tick runs, and ProcessorTime the CPU time that the process has used since its start.
 	TickDelay, ProcessorTime time.Duration
+	// StealShare is the recent fraction of the time of its processors that a hypervisor has withheld.
+	StealShare float64
 	// Throughput is in writes per second.
 	Throughput float64
 	// IsSaturated says that the node has many unfinished writes, HasBacklog that they are many for its throughput, and

@@ -27,6 +27,11 @@ const (
 	minSlowLoopDelayShare = 0.2
 	maxSlowUsageRatio     = 1.25
 	fairThroughputRatio   = 0.85
+	// A node is also throttled if its stealShare exceeds minStealShare, and that of its site by stealMargin. It stays so
+	// while its stealShare exceeds stealRecoveryRatio times that limit, and that of its site by half of the margin.
+	minStealShare      = 0.5
+	stealMargin        = 0.25
+	stealRecoveryRatio = 0.7
 	// peakDelayDecayTime is the time constant of throttlingMonitor.peakDelayShare.
 	peakDelayDecayTime = 10 * time.Second
 )
@@ -41,9 +46,9 @@ type processorLoad struct {
 	processorUsage float64
 	// delayedUsage is that usage while a tick was overdue. Heartbeats omit it.
 	delayedUsage float64
-	// throughput and hasBacklog are those of the latest Load. hasBacklog includes refusals.
-	throughput float64
-	hasBacklog bool
+	// stealShare, throughput and hasBacklog are those of the latest Load. hasBacklog includes refusals.
+	stealShare, throughput float64
+	hasBacklog             bool
 }
 
 // tickSample covers the interval from one tick to the next, which ran at endedAt.
@@ -54,7 +59,8 @@ type tickSample struct {
 
 // throttlingMonitor decides whether this node gets less CPU time than it needs, and less than the others of its site. Its ticks
 // are late whether a host, a quota or another process withholds that time. Its own load delays them too, but then the
-// process uses as much CPU time as its partners, and would only overload them with its roles.
+// process uses as much CPU time as its partners, and would only overload them with its roles. A guest counts steal time as
+// CPU time, and its many short pauses hardly delay a tick, so that time is compared too.
 type throttlingMonitor struct {
 	// samples ended within timing.LongThrottlingWindow. processorTime is the reading at tickAt, the latest tick.
 	samples       []tickSample
@@ -81,6 +87,7 @@ func (m *throttlingMonitor) recordTick(now env.Instant, load Load) {
 		m.samples = append(m.samples, tickSample{now, duration, max(load.TickDelay, 0), load.ProcessorTime - m.processorTime})
 		m.recent, m.sustained = m.measureLoad(now, timing.ShortThrottlingWindow), m.measureLoad(now, timing.LongThrottlingWindow)
 		m.recent.throughput, m.recent.hasBacklog = load.Throughput, load.HasBacklog || load.IsShedding
+		m.recent.stealShare = load.StealShare
 		m.sustained.throughput, m.sustained.hasBacklog = m.recent.throughput, m.recent.hasBacklog
 		m.peakDelayShare = max(m.peakDelayShare*(1-duration.Seconds()/peakDelayDecayTime.Seconds()), m.sustained.tickDelayShare)
 	}
@@ -130,21 +137,23 @@ func (m *throttlingMonitor) getAnnouncedLoad() processorLoad {
 // computeSiteLoad returns the medians of partnerLoads, which must not be empty. Of two middle values it takes that of the node
 // with more CPU time, so that two throttled nodes do not hide each other.
 func computeSiteLoad(partnerLoads []processorLoad) processorLoad {
-	var delayShares, usages, throughputs []float64
+	var delayShares, usages, stealShares, throughputs []float64
 	backlogCount := 0
 	for _, load := range partnerLoads {
 		delayShares, usages = append(delayShares, load.tickDelayShare), append(usages, load.processorUsage)
-		throughputs = append(throughputs, load.throughput)
+		stealShares, throughputs = append(stealShares, load.stealShare), append(throughputs, load.throughput)
 		if load.hasBacklog {
 			backlogCount++
 		}
 	}
 	slices.Sort(delayShares)
 	slices.Sort(usages)
+	slices.Sort(stealShares)
 	slices.Sort(throughputs)
 	lower, upper := (len(partnerLoads)-1)/2, len(partnerLoads)/2
 	return processorLoad{
-		tickDelayShare: delayShares[lower], processorUsage: usages[upper], throughput: throughputs[upper], hasBacklog: backlogCount > upper,
+		tickDelayShare: delayShares[lower], processorUsage: usages[upper], stealShare: stealShares[lower],
+		throughput: throughputs[upper], hasBacklog: backlogCount > upper,
 	}
 }
 
@@ -164,16 +173,18 @@ func (m *throttlingMonitor) updateVerdict(now env.Instant, partnerLoads []proces
 	if len(partnerLoads) > 0 {
 		site := computeSiteLoad(partnerLoads)
 		excessDelay := max(m.recent.computeExcessDelay(site), m.sustained.computeExcessDelay(site))
+		stealLimit := max(minStealShare, site.stealShare+stealMargin)
 		if m.sustained.computeExcessDelay(site) <= sustainedDelayMargin {
 			m.belowMarginAt = now
 		}
 		switch {
 		case m.isThrottled:
-			// A node without roles has no queue and needs little CPU time, so only its ticks show that the cause remains.
-			if m.sustained.tickDelayShare > site.tickDelayShare+recoveryDelayMargin {
+			// A node without roles has no queue and needs little CPU time, so only its ticks and its steal time show that the cause remains.
+			if m.sustained.tickDelayShare > site.tickDelayShare+recoveryDelayMargin ||
+				m.recent.stealShare > max(stealRecoveryRatio*stealLimit, site.stealShare+stealMargin/2) {
 				m.exceededAt = now
 			}
-		case excessDelay > margin:
+		case excessDelay > margin, m.recent.stealShare > stealLimit:
 			m.startVerdict(now, timing.MinBacklogThrottlingHold)
 		case now.Sub(m.belowMarginAt) >= timing.ShortThrottlingWindow/2: // Jitter that has just begun needs this time to reach the partners.
 			m.startVerdict(now, timing.SlownessWindow)

@@ -132,7 +132,9 @@ func TestRelapseDoublesThrottlingHold(t *testing.T) {
 
 func TestHeartbeatCarriesLoadOnlyOnRequest(t *testing.T) {
 	f := newThrottlingFixture(healthyLoad)
-	f.runTicks(time.Second, makeSaturatedLoad(50*time.Millisecond), 0.3)
+	load := makeSaturatedLoad(50 * time.Millisecond)
+	load.StealShare = 0.25
+	f.runTicks(time.Second, load, 0.3)
 	for _, hasLoad := range []bool{false, true} {
 		sent := Heartbeat{HasLoad: hasLoad}
 		f.PrepareHeartbeat(f.now, f.peers[0], &sent)
@@ -142,6 +144,7 @@ func TestHeartbeatCarriesLoadOnlyOnRequest(t *testing.T) {
 		require.True(t, received.isSlow)
 		require.Equal(t, hasLoad, received.load.hasBacklog)
 		require.Equal(t, hasLoad, received.load.tickDelayShare > backlogDelayMargin)
+		require.Equal(t, hasLoad, received.load.stealShare == load.StealShare)
 		require.InDelta(t, sent.load.throughput, received.load.throughput, 1)
 		require.InDelta(t, sent.load.processorUsage, received.load.processorUsage, 1.0/loadScale)
 	}
@@ -165,4 +168,24 @@ func TestHandoverOfPartnerExplainsBacklog(t *testing.T) {
 		f.runTicks(timing.SlowHandoverTimeout, makeSaturatedLoad(8*time.Millisecond), 0.7)
 		require.Equal(t, !isPartnerSlow, f.declaresSlowness())
 	}
+}
+
+// A guest counts steal time as CPU time, and its short pauses delay no tick of a node without roles.
+func TestStealTimeDecidesWithoutLateTicks(t *testing.T) {
+	for _, test := range []struct {
+		stealShare, siteStealShare float64
+		isSlow                     bool
+	}{{0.7, 0.15, true}, {0.4, 0, false}, {0.7, 0.6, false}} {
+		f := newThrottlingFixture(processorLoad{processorUsage: 1, stealShare: test.siteStealShare})
+		f.runTicks(time.Minute, Load{StealShare: test.stealShare}, 1)
+		require.Equal(t, test.isSlow, f.declaresSlowness(), "%+v", test)
+	}
+}
+
+func TestRelievedNodeStaysSlowWhileItsTimeIsStolen(t *testing.T) {
+	f := newThrottlingFixture(processorLoad{processorUsage: 1, stealShare: 0.15})
+	f.runTicks(time.Second, Load{StealShare: 0.7}, 1)
+	f.runTicks(time.Hour, Load{StealShare: 0.4}, 0.4)
+	require.True(t, f.declaresSlowness())
+	require.InDelta(t, timing.MinBacklogThrottlingHold, f.runTicks(time.Hour, Load{StealShare: 0.2}, 0.4), float64(time.Second))
 }
