@@ -43,6 +43,12 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 
 `dr import` keeps its first plan.
 
+## What a model-run independent test found
+
+- **A regression, fixed.** A node that restarted without controllers had no quorum size, so four of six running nodes stopped serving. It now takes the largest one of its peers, each of which could serve with that size itself (`TestRestartedNodesLearnQuorumSizeFromPeers`).
+- **Open.** The size is that of a node's last grant. Two of three primary nodes that were isolated during a link outage still serve after the link has returned (`TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize`).
+  The controllers could store the size that each node last got, and `dr recover` could then ask for a separate confirmation. That was not tried.
+
 ## Cost
 
 `dr recover` and `dr import` take 7.5 s longer. Without controllers, a link cut stops reads after 5 s, and in async also writes, unless the controllers had seen it. So does the loss of half of the running nodes.

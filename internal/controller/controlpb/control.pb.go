@@ -2770,8 +2770,10 @@ type StateAnswer struct {
 	RevokedNames []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// The remaining duration of the last ServingLease that a controller leader has granted to the sender, or zero.
 	ServingLeaseNs int64 `protobuf:"varint,11,opt,name=serving_lease_ns,json=servingLeaseNs,proto3" json:"serving_lease_ns,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The quorum_size that the sender uses, or zero.
+	QuorumSize    uint32 `protobuf:"varint,12,opt,name=quorum_size,json=quorumSize,proto3" json:"quorum_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateAnswer) Reset() {
@@ -2877,6 +2879,13 @@ func (x *StateAnswer) GetRevokedNames() []string {
 func (x *StateAnswer) GetServingLeaseNs() int64 {
 	if x != nil {
 		return x.ServingLeaseNs
+	}
+	return 0
+}
+
+func (x *StateAnswer) GetQuorumSize() uint32 {
+	if x != nil {
+		return x.QuorumSize
 	}
 	return 0
 }
@@ -3472,7 +3481,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"StateQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12!\n" +
-	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\x8d\x03\n" +
+	"\fwith_details\x18\x02 \x01(\bR\vwithDetails\"\xae\x03\n" +
 	"\vStateAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x1d\n" +
@@ -3488,7 +3497,9 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\adetails\x18\t \x01(\v2\x1c.twinkv.control.StateDetailsR\adetails\x12#\n" +
 	"\rrevoked_names\x18\n" +
 	" \x03(\tR\frevokedNames\x12(\n" +
-	"\x10serving_lease_ns\x18\v \x01(\x03R\x0eservingLeaseNs\"\xba\x03\n" +
+	"\x10serving_lease_ns\x18\v \x01(\x03R\x0eservingLeaseNs\x12\x1f\n" +
+	"\vquorum_size\x18\f \x01(\rR\n" +
+	"quorumSize\"\xba\x03\n" +
 	"\fStateDetails\x12@\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2 .twinkv.control.MembershipRecordR\n" +

@@ -59,7 +59,7 @@ func (a *Agent) answerQuery(header *wire.Header, identity *Identity, query *cont
 	answer.Fenced, answer.HasLeader = identity.Fenced, a.hasLeader(a.environment.GetInstant())
 	answer.DiskIntact, answer.Informed = isAdmitted || identity.IsDiskVerified, isAdmitted && identity.IsServing && !a.hasPaused()
 	answer.RevokedNames = a.settings.RevokedNames.List()
-	answer.ServingLeaseNs = int64(a.lease.getGrantedDuration(a.environment.GetInstant()))
+	answer.ServingLeaseNs, answer.QuorumSize = int64(a.lease.getGrantedDuration(a.environment.GetInstant())), uint32(a.lease.quorumSize)
 	if query.WithDetails {
 		stored, membership := a.host.DescribeStoredState(), a.encodeMembership()
 		membership.Topology.Layouts = &controlpb.LayoutChanges{Layouts: stored.Layouts}

@@ -23,7 +23,7 @@ import (
 type servingLease struct {
 	// expiresAt is the end of the lease from any source, and grantExpiresAt that of the controller leader's last grant.
 	expiresAt, grantExpiresAt env.Instant
-	// quorumSize is that of the last grant, or zero.
+	// quorumSize is that of the last grant. A process that has had none takes the largest one of its peers, and has zero until then.
 	quorumSize int
 }
 
@@ -61,6 +61,9 @@ func (a *Agent) renewLeaseFromPeers(identity *Identity, answer *controlpb.StateA
 		return
 	}
 	a.lease.extendUntil(round.StartedAt.Add(time.Duration(answer.ServingLeaseNs)))
+	if a.lease.grantExpiresAt == 0 {
+		a.lease.quorumSize = max(a.lease.quorumSize, int(answer.QuorumSize))
+	}
 	intactCount := 1
 	for _, other := range round.ListAnswers() {
 		if a.isFromIntactStore(other) {

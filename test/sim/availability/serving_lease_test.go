@@ -164,3 +164,37 @@ func requireContinuousService(c *sim.Cluster, t *testing.T) {
 		c.RunFor(3 * timing.ServingLeaseDuration / putCount)
 	}
 }
+
+func TestRestartedNodesLearnQuorumSizeFromPeers(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		startAsyncMaintenance(c)
+		simtest.HoldDownNodes(c.SelectProcesses(func(p *sim.Process) bool { return p.Spec.Role == topology.RoleController })...)
+		layout := c.GetLayout(0)
+		for _, p := range layout[:2] {
+			p.Kill()
+			p.Start()
+			c.RunFor(2 * timing.ControllerAbsentAfter)
+		}
+		simtest.HoldDownNodes(layout[2:]...)
+		c.RunFor(2 * time.Second)
+		requireContinuousService(c, t)
+	})
+}
+
+// The last grant to the isolated nodes named two nodes as a quorum, because the controllers then heard only three.
+func TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		heal, layout := c.Network.CutLink(), c.GetLayout(0)
+		simtest.WaitForState(c, 2)
+		c.RunFor(time.Second)
+		isolateProcesses(c, layout[:2])
+		heal()
+		c.RunFor(2 * time.Second)
+		isServed := recoverBesideIsolatedNodes(c, t, layout[:2])
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
+	})
+}

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
@@ -85,4 +87,22 @@ func planPromotion(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions
 	report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true, ConfirmDisksIntact: areDisksIntact})
 	require.NoError(t, err)
 	return report
+}
+
+// A node cannot tell whether a copy of its directory ran while it was stopped.
+func TestKnownIssueRestartedSurvivorsReportLossInSync(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.RequireSyncWrite(c, t)
+		c.DestroySite(simtest.East)
+		for _, p := range c.GetSite(simtest.West) {
+			p.Kill()
+		}
+		c.RunFor(3 * time.Second)
+		sim.MakeGroupStart(c.GetSite(simtest.West))()
+		c.RunFor(time.Second)
+		report := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}, false)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.NoDataLoss, report.Verdict) })
+	})
 }
