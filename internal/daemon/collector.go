@@ -19,6 +19,8 @@ const (
 	// spareHeadroom is the part of the process's budget beyond the cache that the heap may use too. During an outage, a
 	// collection every 5 s delays 1% of the writes on one core (journal/design/isolation.md).
 	spareHeadroom = 320 << 20
+	// maxOutageSpareSize leaves 64 MiB of the documented budget to the memory outside the heap.
+	maxOutageSpareSize = 448 << 20
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -60,11 +62,11 @@ func tuneCollector(cacheSize int64) {
 	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
 }
 
-// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom, unless
-// outageSize requires that.
+// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom. outageSize is added
+// to the least headroom, up to 1.25 times cacheSize plus maxOutageSpareSize.
 func computeHeapHeadroom(liveSize, cacheSize, outageSize int64) int64 {
-	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
-	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor+outageSize, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
+	spareSize, leastSize := cacheSize+cacheSize/heapHeadroomDivisor-liveSize, minHeapHeadroom+liveSize/heapHeadroomDivisor
+	return max(leastSize, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize), min(leastSize+outageSize, maxOutageSpareSize+spareSize))
 }
 
 // heapCounters are totals since the start of the process.

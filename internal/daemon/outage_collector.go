@@ -18,17 +18,16 @@ import (
 const (
 	// A checkpoint that frees less than minReleasedSize does not change the cost of a collection.
 	minReleasedSize = 8 << 20
-	// A collection just before the end of a checkpoint finds about twice its entries live, so releasedHeadroomPercent of their
-	// size does not raise the highest size of the heap.
+	// releasedHeadroomPercent of the entries of a checkpoint is about what the next one allocates.
 	releasedHeadroomPercent = 150
 	// The log between two checkpoints varies, so the next interval counts with nextAllocationPercent of the last one.
 	nextAllocationPercent = 110
 	// releaseTimeout without a checkpoint ends the additional headroom.
 	releaseTimeout = time.Minute
-	// Between two checkpoints, a collection starts once less than 1/minFreeDivisor of that headroom is left, and so before
+	// Between two checkpoints, a collection starts once less than minFreeHeapSize is left, and so before
 	// the runtime starts one.
 	heapCheckInterval = 200 * time.Millisecond
-	minFreeDivisor    = 4
+	minFreeHeapSize   = minHeapHeadroom / 4
 	// GOMAXPROCS is lowered until the marking has ended, and for at most maxLimitedDuration.
 	markingCheckInterval = 10 * time.Millisecond
 	maxLimitedDuration   = time.Second
@@ -77,7 +76,7 @@ func (c *outageCollector) run(ctx context.Context) {
 			if time.Since(startedAt) >= releaseTimeout {
 				outageHeadroom.Store(0)
 			} else {
-				c.collectUnlessFree(outageHeadroom.Load() / minFreeDivisor)
+				c.collectUnlessFree(minFreeHeapSize)
 			}
 		}
 	}

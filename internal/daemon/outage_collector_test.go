@@ -16,7 +16,7 @@ func (oneProcessorMeter) ReadResourceUsage() (env.ResourceUsage, error) {
 }
 
 func TestCheckpointCollectsOnlyIfNextIntervalExceedsHeadroom(t *testing.T) {
-	const releasedSize = 400 << 20
+	const releasedSize = 200 << 20
 	collector := newOutageCollector(0, oneProcessorMeter{})
 	processorCount := runtime.GOMAXPROCS(0)
 	defer collector.finishInterval(0, 0)
@@ -31,4 +31,11 @@ func TestCheckpointCollectsOnlyIfNextIntervalExceedsHeadroom(t *testing.T) {
 	require.Zero(t, countCollections(minReleasedSize-1, 4*releasedSize), "the checkpoint has archived little")
 	require.Zero(t, outageHeadroom.Load())
 	require.Equal(t, processorCount, runtime.GOMAXPROCS(0))
+}
+
+func TestOutageHeadroomStaysWithinMemoryBudget(t *testing.T) {
+	const cacheSize, outageSize = 256 << 20, 200 << 20
+	for liveMebibytes, expectedMebibytes := range map[int64]int64{100: 353, 400: 368, 560: 268} {
+		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize, outageSize), "liveMebibytes=%d", liveMebibytes)
+	}
 }
