@@ -89,7 +89,10 @@ They rank nothing. Only the last was in sync after 19 s. It also refused 10,823 
 | Ratio in catch-up | 1.68; 2.03; 1.49 | 2.77; 1.76; 1.76 |
 | Highest resident size of a primary node, MiB | 855; 843; 833 | 1,080; 1,097; 1,042 |
 
-The last row was a mistake: a collection before the end of a checkpoint counted its entries as live and as headroom. The added headroom now ends at the documented budget. The latencies were not measured again after that.
+The last row was a mistake: a collection before the end of a checkpoint counted its entries as live and as headroom. The added headroom now ends at the documented budget.
+Two more runs on the loaded machine then had 823 and 738 MiB, a sync p99 of 26 and 81 ms, and ratios of 8.3 and 2.1 in catch-up.
+
+The peak in sync, in alternating runs there, was 53,600, 42,800 and 47,700 operations/s before these changes, and 50,900, 49,200 and 50,800 with all but the last two.
 
 ## What stands in the way
 
