@@ -161,7 +161,8 @@ func (c *ColdStartGuard) PlanConfirmation() (*controlpb.Change, string, error) {
 		return nil, "", status.Error(codes.FailedPrecondition,
 			"the arbiter has fenced this generation; if no promotion followed, restart it with an empty data directory")
 	}
-	if c.isPromotionRuledOutAt(c.findLatestUnadmittedStart()) {
+	// An earlier confirmation is renewed, because it may be too old for the next start.
+	if !c.hasOperatorConfirmation && c.isPromotionRuledOutAt(c.findLatestUnadmittedStart()) {
 		return nil, "the controllers already admit nodes", nil
 	}
 	roles := proto.CloneOf(c.state.Stored.Roles)

@@ -229,6 +229,23 @@ func TestConfirmationCoversNoMuchLaterStart(t *testing.T) {
 	})
 }
 
+func TestRepeatedConfirmationCoversNextStart(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		nodes := c.GetSiteNodes(simtest.East)
+		for _, p := range slices.Concat(nodes, c.GetSiteNodes(simtest.West)[1:]) {
+			p.Kill()
+		}
+		confirmRestart(c)
+		c.RunFor(2 * timing.ConfirmationTimeout)
+		confirmRestart(c)
+		sim.MakeGroupStart(nodes)()
+		c.RunFor(5 * time.Second)
+		require.True(t, isAnyNodeServing(nodes))
+	})
+}
+
 // The link delivers the reports from before a fence after the restart of the primary nodes, and none of the later ones.
 func TestDelayedReportsReadmitNoOldPrimary(t *testing.T) {
 	t.Parallel()

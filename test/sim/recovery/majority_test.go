@@ -8,6 +8,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -71,9 +72,14 @@ func (s *scenario) runMajorityLoss() {
 	s.RunFor(s.DrawDuration(time.Second, 3*time.Second)) // The controller admits a node that has restarted during the outage.
 	// Once all primary nodes have been down, only a majority of the secondary site or the operator can rule out a promotion.
 	run, primaryCount := s.runWithFaults, len(s.listRunningNodes(s.getPrimarySite()))
-	if primaryCount == 0 && !l.isInOneSite() {
-		s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
-	} else if primaryCount == 1 && !l.isInOneSite() {
+	confirmNoPromotion := func() {
+		if primaryCount == 0 && !l.isInOneSite() {
+			s.RunAdmin(&twinkvv1.ConfirmNoPromotionRequest{ClusterName: sim.ClusterName})
+		}
+	}
+	confirmNoPromotion()
+	confirmedAt := s.GetTime()
+	if primaryCount == 1 && !l.isInOneSite() {
 		run = s.runWithSignals
 	}
 	if primaryCount > 0 && s.DrawChance(0.4) {
@@ -120,6 +126,9 @@ func (s *scenario) runMajorityLoss() {
 	stopTraffic()
 	s.waitForCalls()
 	if !isRemovedFirst && s.DrawChance(0.25) {
+		if s.GetTime()-confirmedAt > timing.ConfirmationTimeout-time.Second { // Each run of `dr recover` waits for the leases.
+			confirmNoPromotion()
+		}
 		s.replaceNodes(l.deadNodes)
 	}
 	for _, p := range l.deadNodes {
