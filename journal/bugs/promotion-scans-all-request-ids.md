@@ -9,4 +9,4 @@
 - **Tests.** kv: `TestRemovalReadsNoBlocksOfRetainedRequestIDs`, `TestRemovalMatchesFullScanOfRequests`. removaldriver: `TestRemovalsArePlannedOnAllLanes`.
   Simulation: `TestSurveyOfManyRemovedKeysReadsOneShard`, `TestLockedLeaderNamesItself`. router: `TestLockedShardGetsFewProbes`. failover: `TestProbeWaitsOnceForSilentNodes`, and in the simulation `TestPromotionDoesNotWaitAgainForFencedSite`.
 - **Elsewhere.** Incremental backups and `dr reconcile` read the request IDs from an epoch on, and now skip the same blocks.
-- **Cost.** 16 bytes of memory for each block of request IDs, and about 1% of a write's CPU time. The report of a large removal counts the keys of only one shard.
+- **Cost.** 16 bytes of memory for each block of request IDs, and about 1% of a write's CPU time. A large removal is [counted only by its export](large-removal-undercounted.md).

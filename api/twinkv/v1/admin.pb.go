@@ -927,7 +927,8 @@ type MissingWrites struct {
 	Open bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
 	// The state in words.
 	Summary string `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	// The writes in the most complete export of the old disks, and in that of the removed writes. Absent without either.
+	// The writes in the most complete export of the old disks, and in that of the removed writes. Absent without either,
+	// and while the number of removed writes is unknown.
 	ExportedWriteCount *uint64 `protobuf:"varint,8,opt,name=exported_write_count,json=exportedWriteCount,proto3,oneof" json:"exported_write_count,omitempty"`
 	// The transactions that `dr reconcile apply` has listed, without the resolved ones. Absent until a run has finished.
 	ConflictCount *uint64 `protobuf:"varint,9,opt,name=conflict_count,json=conflictCount,proto3,oneof" json:"conflict_count,omitempty"`
@@ -940,7 +941,7 @@ type MissingWrites struct {
 	Acceptance     *LossAcceptance `protobuf:"bytes,13,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
 	// The part of conflict_count that `dr conflicts list` shows. Zero after an acceptance.
 	OpenConflictCount uint32 `protobuf:"varint,14,opt,name=open_conflict_count,json=openConflictCount,proto3" json:"open_conflict_count,omitempty"`
-	// Absent until the dropped writes are exported.
+	// Absent until the dropped writes are exported, and while the number of removed writes is unknown.
 	Writes *WriteCounts `protobuf:"bytes,15,opt,name=writes,proto3" json:"writes,omitempty"`
 	// A period of the old site's clocks that includes the writes of the field writes. A bound is absent if it is unknown, and both
 	// are without such a write. last_dropped_at is the last millisecond of a whole second.
@@ -950,8 +951,10 @@ type MissingWrites struct {
 	RemovalChecksum uint64 `protobuf:"fixed64,18,opt,name=removal_checksum,json=removalChecksum,proto3" json:"removal_checksum,omitempty"`
 	// Set unless the recovery is known to have taken place under cluster version 5 or later.
 	MayPrecedeVersion_5 bool `protobuf:"varint,19,opt,name=may_precede_version_5,json=mayPrecedeVersion5,proto3" json:"may_precede_version_5,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent until an export that has followed the start of the shards is complete.
+	RemovalSize   *RemovalSize `protobuf:"bytes,20,opt,name=removal_size,json=removalSize,proto3" json:"removal_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MissingWrites) Reset() {
@@ -1117,6 +1120,66 @@ func (x *MissingWrites) GetMayPrecedeVersion_5() bool {
 	return false
 }
 
+func (x *MissingWrites) GetRemovalSize() *RemovalSize {
+	if x != nil {
+		return x.RemovalSize
+	}
+	return nil
+}
+
+// RemovalSize has Removal.key_count and byte_count, including Removal.large_shards.
+type RemovalSize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyCount      uint64                 `protobuf:"varint,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemovalSize) Reset() {
+	*x = RemovalSize{}
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalSize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalSize) ProtoMessage() {}
+
+func (x *RemovalSize) ProtoReflect() protoreflect.Message {
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalSize.ProtoReflect.Descriptor instead.
+func (*RemovalSize) Descriptor() ([]byte, []int) {
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RemovalSize) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *RemovalSize) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // WriteCounts divides the writes of one promotion's exports. Each put, delete and addition counts as one.
 type WriteCounts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,7 +1198,7 @@ type WriteCounts struct {
 
 func (x *WriteCounts) Reset() {
 	*x = WriteCounts{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1210,7 @@ func (x *WriteCounts) String() string {
 func (*WriteCounts) ProtoMessage() {}
 
 func (x *WriteCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[5]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1223,7 @@ func (x *WriteCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCounts.ProtoReflect.Descriptor instead.
 func (*WriteCounts) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteCounts) GetDropped() uint64 {
@@ -1210,7 +1273,7 @@ type LossAcceptance struct {
 
 func (x *LossAcceptance) Reset() {
 	*x = LossAcceptance{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1285,7 @@ func (x *LossAcceptance) String() string {
 func (*LossAcceptance) ProtoMessage() {}
 
 func (x *LossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[6]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1298,7 @@ func (x *LossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossAcceptance.ProtoReflect.Descriptor instead.
 func (*LossAcceptance) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LossAcceptance) GetTime() *timestamppb.Timestamp {
@@ -1275,7 +1338,7 @@ type LinkStatus struct {
 
 func (x *LinkStatus) Reset() {
 	*x = LinkStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1350,7 @@ func (x *LinkStatus) String() string {
 func (*LinkStatus) ProtoMessage() {}
 
 func (x *LinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[7]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1363,7 @@ func (x *LinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkStatus.ProtoReflect.Descriptor instead.
 func (*LinkStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkStatus) GetUp() bool {
@@ -1351,7 +1414,7 @@ type CatchUpStatus struct {
 
 func (x *CatchUpStatus) Reset() {
 	*x = CatchUpStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1426,7 @@ func (x *CatchUpStatus) String() string {
 func (*CatchUpStatus) ProtoMessage() {}
 
 func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[8]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1439,7 @@ func (x *CatchUpStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpStatus.ProtoReflect.Descriptor instead.
 func (*CatchUpStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatchUpStatus) GetReplicaCount() uint32 {
@@ -1478,7 +1541,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1553,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[9]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1566,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -1688,7 +1751,7 @@ type ModeChange struct {
 
 func (x *ModeChange) Reset() {
 	*x = ModeChange{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1763,7 @@ func (x *ModeChange) String() string {
 func (*ModeChange) ProtoMessage() {}
 
 func (x *ModeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[10]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1776,7 @@ func (x *ModeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
 func (*ModeChange) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModeChange) GetTime() *timestamppb.Timestamp {
@@ -1757,7 +1820,7 @@ type LaggingShard struct {
 
 func (x *LaggingShard) Reset() {
 	*x = LaggingShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1832,7 @@ func (x *LaggingShard) String() string {
 func (*LaggingShard) ProtoMessage() {}
 
 func (x *LaggingShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[11]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1845,7 @@ func (x *LaggingShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingShard.ProtoReflect.Descriptor instead.
 func (*LaggingShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LaggingShard) GetShard() uint32 {
@@ -1847,7 +1910,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1922,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[12]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1935,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settings) GetMaxWriteStallMs() int64 {
@@ -1995,7 +2058,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2070,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[13]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2083,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type GetHistoryResponse struct {
@@ -2037,7 +2100,7 @@ type GetHistoryResponse struct {
 
 func (x *GetHistoryResponse) Reset() {
 	*x = GetHistoryResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2112,7 @@ func (x *GetHistoryResponse) String() string {
 func (*GetHistoryResponse) ProtoMessage() {}
 
 func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[14]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2125,7 @@ func (x *GetHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryResponse.ProtoReflect.Descriptor instead.
 func (*GetHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHistoryResponse) GetEvents() []*AuditEvent {
@@ -2119,7 +2182,7 @@ type AuditEvent struct {
 
 func (x *AuditEvent) Reset() {
 	*x = AuditEvent{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2194,7 @@ func (x *AuditEvent) String() string {
 func (*AuditEvent) ProtoMessage() {}
 
 func (x *AuditEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[15]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2207,7 @@ func (x *AuditEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEvent.ProtoReflect.Descriptor instead.
 func (*AuditEvent) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditEvent) GetTime() *timestamppb.Timestamp {
@@ -2252,7 +2315,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2327,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[16]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2340,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListShardsRequest) GetLagging() bool {
@@ -2316,7 +2379,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2391,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[17]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2404,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
@@ -2397,7 +2460,7 @@ type ReplicaMembers struct {
 
 func (x *ReplicaMembers) Reset() {
 	*x = ReplicaMembers{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2472,7 @@ func (x *ReplicaMembers) String() string {
 func (*ReplicaMembers) ProtoMessage() {}
 
 func (x *ReplicaMembers) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[18]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2485,7 @@ func (x *ReplicaMembers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMembers.ProtoReflect.Descriptor instead.
 func (*ReplicaMembers) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaMembers) GetShard() uint32 {
@@ -2497,7 +2560,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2572,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[19]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2585,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -2623,7 +2686,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2698,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2711,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OperationResponse) GetChanged() bool {
@@ -2694,7 +2757,7 @@ type NodeSpec struct {
 
 func (x *NodeSpec) Reset() {
 	*x = NodeSpec{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2769,7 @@ func (x *NodeSpec) String() string {
 func (*NodeSpec) ProtoMessage() {}
 
 func (x *NodeSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2782,7 @@ func (x *NodeSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSpec.ProtoReflect.Descriptor instead.
 func (*NodeSpec) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeSpec) GetId() uint32 {
@@ -2810,7 +2873,7 @@ type AddNodeRequest struct {
 
 func (x *AddNodeRequest) Reset() {
 	*x = AddNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2885,7 @@ func (x *AddNodeRequest) String() string {
 func (*AddNodeRequest) ProtoMessage() {}
 
 func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2898,7 @@ func (x *AddNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddNodeRequest.ProtoReflect.Descriptor instead.
 func (*AddNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddNodeRequest) GetNode() *NodeSpec {
@@ -2863,7 +2926,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2938,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2951,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -2916,7 +2979,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +2991,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3004,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2971,7 +3034,7 @@ type RetireNodesRequest struct {
 
 func (x *RetireNodesRequest) Reset() {
 	*x = RetireNodesRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3046,7 @@ func (x *RetireNodesRequest) String() string {
 func (*RetireNodesRequest) ProtoMessage() {}
 
 func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3059,7 @@ func (x *RetireNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNodesRequest.ProtoReflect.Descriptor instead.
 func (*RetireNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireNodesRequest) GetNames() []string {
@@ -3050,7 +3113,7 @@ type PlaceShardsRequest struct {
 
 func (x *PlaceShardsRequest) Reset() {
 	*x = PlaceShardsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3125,7 @@ func (x *PlaceShardsRequest) String() string {
 func (*PlaceShardsRequest) ProtoMessage() {}
 
 func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3138,7 @@ func (x *PlaceShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceShardsRequest.ProtoReflect.Descriptor instead.
 func (*PlaceShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PlaceShardsRequest) GetShards() []uint32 {
@@ -3164,7 +3227,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3239,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3252,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetMaintenanceRequest) GetEnabled() bool {
@@ -3208,7 +3271,7 @@ type RecoverControllersRequest struct {
 
 func (x *RecoverControllersRequest) Reset() {
 	*x = RecoverControllersRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3283,7 @@ func (x *RecoverControllersRequest) String() string {
 func (*RecoverControllersRequest) ProtoMessage() {}
 
 func (x *RecoverControllersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3296,7 @@ func (x *RecoverControllersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControllersRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControllersRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverControllersRequest) GetClusterName() string {
@@ -3253,7 +3316,7 @@ type ForceAsyncRequest struct {
 
 func (x *ForceAsyncRequest) Reset() {
 	*x = ForceAsyncRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3328,7 @@ func (x *ForceAsyncRequest) String() string {
 func (*ForceAsyncRequest) ProtoMessage() {}
 
 func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3341,7 @@ func (x *ForceAsyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceAsyncRequest.ProtoReflect.Descriptor instead.
 func (*ForceAsyncRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForceAsyncRequest) GetClusterName() string {
@@ -3298,7 +3361,7 @@ type UpdateSettingsRequest struct {
 
 func (x *UpdateSettingsRequest) Reset() {
 	*x = UpdateSettingsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3373,7 @@ func (x *UpdateSettingsRequest) String() string {
 func (*UpdateSettingsRequest) ProtoMessage() {}
 
 func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3386,7 @@ func (x *UpdateSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateSettingsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateSettingsRequest) GetSettings() *Settings {
@@ -3343,7 +3406,7 @@ type SwitchoverRequest struct {
 
 func (x *SwitchoverRequest) Reset() {
 	*x = SwitchoverRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3418,7 @@ func (x *SwitchoverRequest) String() string {
 func (*SwitchoverRequest) ProtoMessage() {}
 
 func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3431,7 @@ func (x *SwitchoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchoverRequest.ProtoReflect.Descriptor instead.
 func (*SwitchoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SwitchoverRequest) GetSite() string {
@@ -3388,7 +3451,7 @@ type RejoinRequest struct {
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3463,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3476,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RejoinRequest) GetConfirmDataLoss() string {
@@ -3440,13 +3503,16 @@ type RecordExportRequest struct {
 	// The first and the last second of the writes. A bound is absent if it is unknown.
 	FirstDroppedAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=first_dropped_at,json=firstDroppedAt,proto3" json:"first_dropped_at,omitempty"`
 	LastDroppedAt  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=last_dropped_at,json=lastDroppedAt,proto3" json:"last_dropped_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If it is set, the request describes a complete export of the removed writes, and only generation is read besides.
+	// Needs cluster version 6.
+	RemovalSize   *RemovalSize `protobuf:"bytes,10,opt,name=removal_size,json=removalSize,proto3" json:"removal_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordExportRequest) Reset() {
 	*x = RecordExportRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3524,7 @@ func (x *RecordExportRequest) String() string {
 func (*RecordExportRequest) ProtoMessage() {}
 
 func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3537,7 @@ func (x *RecordExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordExportRequest.ProtoReflect.Descriptor instead.
 func (*RecordExportRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordExportRequest) GetGeneration() uint32 {
@@ -3537,6 +3603,13 @@ func (x *RecordExportRequest) GetLastDroppedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RecordExportRequest) GetRemovalSize() *RemovalSize {
+	if x != nil {
+		return x.RemovalSize
+	}
+	return nil
+}
+
 type RecordApplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation that the promotion started.
@@ -3554,7 +3627,7 @@ type RecordApplyRequest struct {
 
 func (x *RecordApplyRequest) Reset() {
 	*x = RecordApplyRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3639,7 @@ func (x *RecordApplyRequest) String() string {
 func (*RecordApplyRequest) ProtoMessage() {}
 
 func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[34]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3652,7 @@ func (x *RecordApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordApplyRequest.ProtoReflect.Descriptor instead.
 func (*RecordApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecordApplyRequest) GetGeneration() uint32 {
@@ -3632,7 +3705,7 @@ type AppliedExport struct {
 
 func (x *AppliedExport) Reset() {
 	*x = AppliedExport{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3717,7 @@ func (x *AppliedExport) String() string {
 func (*AppliedExport) ProtoMessage() {}
 
 func (x *AppliedExport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[35]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3730,7 @@ func (x *AppliedExport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedExport.ProtoReflect.Descriptor instead.
 func (*AppliedExport) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AppliedExport) GetWriteCount() uint64 {
@@ -3705,7 +3778,7 @@ type WorkListCounts struct {
 
 func (x *WorkListCounts) Reset() {
 	*x = WorkListCounts{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3717,7 +3790,7 @@ func (x *WorkListCounts) String() string {
 func (*WorkListCounts) ProtoMessage() {}
 
 func (x *WorkListCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[36]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3730,7 +3803,7 @@ func (x *WorkListCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkListCounts.ProtoReflect.Descriptor instead.
 func (*WorkListCounts) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WorkListCounts) GetGeneration() uint32 {
@@ -3787,7 +3860,7 @@ type RecordConflictsRequest struct {
 
 func (x *RecordConflictsRequest) Reset() {
 	*x = RecordConflictsRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3872,7 @@ func (x *RecordConflictsRequest) String() string {
 func (*RecordConflictsRequest) ProtoMessage() {}
 
 func (x *RecordConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[37]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3885,7 @@ func (x *RecordConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordConflictsRequest.ProtoReflect.Descriptor instead.
 func (*RecordConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecordConflictsRequest) GetWorkLists() []*WorkListCounts {
@@ -3844,7 +3917,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3929,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[38]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3942,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AcceptLossRequest) GetConfirmDataLoss() string {
@@ -3913,7 +3986,7 @@ type CheckPurgeRequest struct {
 
 func (x *CheckPurgeRequest) Reset() {
 	*x = CheckPurgeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +3998,7 @@ func (x *CheckPurgeRequest) String() string {
 func (*CheckPurgeRequest) ProtoMessage() {}
 
 func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[39]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4011,7 @@ func (x *CheckPurgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPurgeRequest.ProtoReflect.Descriptor instead.
 func (*CheckPurgeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckPurgeRequest) GetGeneration() uint32 {
@@ -3978,7 +4051,7 @@ type ConfirmNoPromotionRequest struct {
 
 func (x *ConfirmNoPromotionRequest) Reset() {
 	*x = ConfirmNoPromotionRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4063,7 @@ func (x *ConfirmNoPromotionRequest) String() string {
 func (*ConfirmNoPromotionRequest) ProtoMessage() {}
 
 func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[40]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4076,7 @@ func (x *ConfirmNoPromotionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmNoPromotionRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmNoPromotionRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConfirmNoPromotionRequest) GetClusterName() string {
@@ -4024,7 +4097,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4036,7 +4109,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[41]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4049,7 +4122,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrustDiskRequest) GetName() string {
@@ -4076,7 +4149,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4161,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[42]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4174,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FinalizeUpgradeRequest) GetAllowMissingNodes() bool {
@@ -4125,7 +4198,7 @@ type RecordBackupEventRequest struct {
 
 func (x *RecordBackupEventRequest) Reset() {
 	*x = RecordBackupEventRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4210,7 @@ func (x *RecordBackupEventRequest) String() string {
 func (*RecordBackupEventRequest) ProtoMessage() {}
 
 func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[43]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4223,7 @@ func (x *RecordBackupEventRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackupEventRequest.ProtoReflect.Descriptor instead.
 func (*RecordBackupEventRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecordBackupEventRequest) GetDetail() string {
@@ -4193,7 +4266,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4278,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[44]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4291,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetUsageRequest) GetLimit() uint32 {
@@ -4254,7 +4327,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4339,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[45]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4352,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Usage) GetPartial() bool {
@@ -4345,7 +4418,7 @@ type RequestRate struct {
 
 func (x *RequestRate) Reset() {
 	*x = RequestRate{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4357,7 +4430,7 @@ func (x *RequestRate) String() string {
 func (*RequestRate) ProtoMessage() {}
 
 func (x *RequestRate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[46]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4370,7 +4443,7 @@ func (x *RequestRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRate.ProtoReflect.Descriptor instead.
 func (*RequestRate) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RequestRate) GetWritesPerSecond() float64 {
@@ -4413,7 +4486,7 @@ type HotShard struct {
 
 func (x *HotShard) Reset() {
 	*x = HotShard{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4498,7 @@ func (x *HotShard) String() string {
 func (*HotShard) ProtoMessage() {}
 
 func (x *HotShard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[47]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4511,7 @@ func (x *HotShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotShard.ProtoReflect.Descriptor instead.
 func (*HotShard) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HotShard) GetShard() uint32 {
@@ -4477,7 +4550,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4562,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[48]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4575,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *HotKey) GetKeyBytes() []byte {
@@ -4553,7 +4626,7 @@ type ShardSize struct {
 
 func (x *ShardSize) Reset() {
 	*x = ShardSize{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4638,7 @@ func (x *ShardSize) String() string {
 func (*ShardSize) ProtoMessage() {}
 
 func (x *ShardSize) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[49]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4651,7 @@ func (x *ShardSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSize.ProtoReflect.Descriptor instead.
 func (*ShardSize) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardSize) GetShard() uint32 {
@@ -4616,7 +4689,7 @@ type NodeUsage struct {
 
 func (x *NodeUsage) Reset() {
 	*x = NodeUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4628,7 +4701,7 @@ func (x *NodeUsage) String() string {
 func (*NodeUsage) ProtoMessage() {}
 
 func (x *NodeUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[50]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4714,7 @@ func (x *NodeUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeUsage.ProtoReflect.Descriptor instead.
 func (*NodeUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeUsage) GetName() string {
@@ -4700,7 +4773,7 @@ type DiskUsage struct {
 
 func (x *DiskUsage) Reset() {
 	*x = DiskUsage{}
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4785,7 @@ func (x *DiskUsage) String() string {
 func (*DiskUsage) ProtoMessage() {}
 
 func (x *DiskUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_twinkv_v1_admin_proto_msgTypes[51]
+	mi := &file_api_twinkv_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4798,7 @@ func (x *DiskUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
 func (*DiskUsage) Descriptor() ([]byte, []int) {
-	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_api_twinkv_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DiskUsage) GetTotalBytes() int64 {
@@ -4865,7 +4938,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\vpromoted_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"promotedAt\x12)\n" +
 	"\x10unexported_nodes\x18\a \x03(\tR\x0funexportedNodes\x12.\n" +
-	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xec\x06\n" +
+	"\x13resumed_shard_count\x18\b \x01(\rR\x11resumedShardCountJ\x04\b\t\x10\fR\x0fexport_unneededR\x0fexported_storesR\x15exported_fingerprints\"\xa7\a\n" +
 	"\rMissingWrites\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1e\n" +
@@ -4890,9 +4963,14 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x10first_dropped_at\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstDroppedAt\x12B\n" +
 	"\x0flast_dropped_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\x12)\n" +
 	"\x10removal_checksum\x18\x12 \x01(\x06R\x0fremovalChecksum\x121\n" +
-	"\x15may_precede_version_5\x18\x13 \x01(\bR\x12mayPrecedeVersion5B\x17\n" +
+	"\x15may_precede_version_5\x18\x13 \x01(\bR\x12mayPrecedeVersion5\x129\n" +
+	"\fremoval_size\x18\x14 \x01(\v2\x16.twinkv.v1.RemovalSizeR\vremovalSizeB\x17\n" +
 	"\x15_exported_write_countB\x11\n" +
-	"\x0f_conflict_count\"\x97\x01\n" +
+	"\x0f_conflict_count\"I\n" +
+	"\vRemovalSize\x12\x1b\n" +
+	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\x97\x01\n" +
 	"\vWriteCounts\x12\x18\n" +
 	"\adropped\x18\x01 \x01(\x04R\adropped\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\x04R\brestored\x12\x1c\n" +
@@ -5096,7 +5174,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x11SwitchoverRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\";\n" +
 	"\rRejoinRequest\x12*\n" +
-	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\"\x9a\x03\n" +
+	"\x11confirm_data_loss\x18\x01 \x01(\tR\x0fconfirmDataLoss\"\xd5\x03\n" +
 	"\x13RecordExportRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -5109,7 +5187,9 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\bcomplete\x18\x06 \x01(\bR\bcomplete\x12-\n" +
 	"\x12store_fingerprints\x18\a \x03(\x06R\x11storeFingerprints\x12D\n" +
 	"\x10first_dropped_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstDroppedAt\x12B\n" +
-	"\x0flast_dropped_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\"\xf4\x01\n" +
+	"\x0flast_dropped_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\rlastDroppedAt\x129\n" +
+	"\fremoval_size\x18\n" +
+	" \x01(\v2\x16.twinkv.v1.RemovalSizeR\vremovalSize\"\xf4\x01\n" +
 	"\x12RecordApplyRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -5286,7 +5366,7 @@ func file_api_twinkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_twinkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_api_twinkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(AuditAction)(0),                  // 0: twinkv.v1.AuditAction
 	(ShardCondition)(0),               // 1: twinkv.v1.ShardCondition
@@ -5295,153 +5375,156 @@ var file_api_twinkv_v1_admin_proto_goTypes = []any{
 	(*Alarm)(nil),                     // 4: twinkv.v1.Alarm
 	(*PromotionStatus)(nil),           // 5: twinkv.v1.PromotionStatus
 	(*MissingWrites)(nil),             // 6: twinkv.v1.MissingWrites
-	(*WriteCounts)(nil),               // 7: twinkv.v1.WriteCounts
-	(*LossAcceptance)(nil),            // 8: twinkv.v1.LossAcceptance
-	(*LinkStatus)(nil),                // 9: twinkv.v1.LinkStatus
-	(*CatchUpStatus)(nil),             // 10: twinkv.v1.CatchUpStatus
-	(*NodeStatus)(nil),                // 11: twinkv.v1.NodeStatus
-	(*ModeChange)(nil),                // 12: twinkv.v1.ModeChange
-	(*LaggingShard)(nil),              // 13: twinkv.v1.LaggingShard
-	(*Settings)(nil),                  // 14: twinkv.v1.Settings
-	(*GetHistoryRequest)(nil),         // 15: twinkv.v1.GetHistoryRequest
-	(*GetHistoryResponse)(nil),        // 16: twinkv.v1.GetHistoryResponse
-	(*AuditEvent)(nil),                // 17: twinkv.v1.AuditEvent
-	(*ListShardsRequest)(nil),         // 18: twinkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),        // 19: twinkv.v1.ListShardsResponse
-	(*ReplicaMembers)(nil),            // 20: twinkv.v1.ReplicaMembers
-	(*ShardStatus)(nil),               // 21: twinkv.v1.ShardStatus
-	(*OperationResponse)(nil),         // 22: twinkv.v1.OperationResponse
-	(*NodeSpec)(nil),                  // 23: twinkv.v1.NodeSpec
-	(*AddNodeRequest)(nil),            // 24: twinkv.v1.AddNodeRequest
-	(*DrainNodeRequest)(nil),          // 25: twinkv.v1.DrainNodeRequest
-	(*RemoveNodeRequest)(nil),         // 26: twinkv.v1.RemoveNodeRequest
-	(*RetireNodesRequest)(nil),        // 27: twinkv.v1.RetireNodesRequest
-	(*PlaceShardsRequest)(nil),        // 28: twinkv.v1.PlaceShardsRequest
-	(*SetMaintenanceRequest)(nil),     // 29: twinkv.v1.SetMaintenanceRequest
-	(*RecoverControllersRequest)(nil), // 30: twinkv.v1.RecoverControllersRequest
-	(*ForceAsyncRequest)(nil),         // 31: twinkv.v1.ForceAsyncRequest
-	(*UpdateSettingsRequest)(nil),     // 32: twinkv.v1.UpdateSettingsRequest
-	(*SwitchoverRequest)(nil),         // 33: twinkv.v1.SwitchoverRequest
-	(*RejoinRequest)(nil),             // 34: twinkv.v1.RejoinRequest
-	(*RecordExportRequest)(nil),       // 35: twinkv.v1.RecordExportRequest
-	(*RecordApplyRequest)(nil),        // 36: twinkv.v1.RecordApplyRequest
-	(*AppliedExport)(nil),             // 37: twinkv.v1.AppliedExport
-	(*WorkListCounts)(nil),            // 38: twinkv.v1.WorkListCounts
-	(*RecordConflictsRequest)(nil),    // 39: twinkv.v1.RecordConflictsRequest
-	(*AcceptLossRequest)(nil),         // 40: twinkv.v1.AcceptLossRequest
-	(*CheckPurgeRequest)(nil),         // 41: twinkv.v1.CheckPurgeRequest
-	(*ConfirmNoPromotionRequest)(nil), // 42: twinkv.v1.ConfirmNoPromotionRequest
-	(*TrustDiskRequest)(nil),          // 43: twinkv.v1.TrustDiskRequest
-	(*FinalizeUpgradeRequest)(nil),    // 44: twinkv.v1.FinalizeUpgradeRequest
-	(*RecordBackupEventRequest)(nil),  // 45: twinkv.v1.RecordBackupEventRequest
-	(*GetUsageRequest)(nil),           // 46: twinkv.v1.GetUsageRequest
-	(*Usage)(nil),                     // 47: twinkv.v1.Usage
-	(*RequestRate)(nil),               // 48: twinkv.v1.RequestRate
-	(*HotShard)(nil),                  // 49: twinkv.v1.HotShard
-	(*HotKey)(nil),                    // 50: twinkv.v1.HotKey
-	(*ShardSize)(nil),                 // 51: twinkv.v1.ShardSize
-	(*NodeUsage)(nil),                 // 52: twinkv.v1.NodeUsage
-	(*DiskUsage)(nil),                 // 53: twinkv.v1.DiskUsage
-	(*timestamppb.Timestamp)(nil),     // 54: google.protobuf.Timestamp
+	(*RemovalSize)(nil),               // 7: twinkv.v1.RemovalSize
+	(*WriteCounts)(nil),               // 8: twinkv.v1.WriteCounts
+	(*LossAcceptance)(nil),            // 9: twinkv.v1.LossAcceptance
+	(*LinkStatus)(nil),                // 10: twinkv.v1.LinkStatus
+	(*CatchUpStatus)(nil),             // 11: twinkv.v1.CatchUpStatus
+	(*NodeStatus)(nil),                // 12: twinkv.v1.NodeStatus
+	(*ModeChange)(nil),                // 13: twinkv.v1.ModeChange
+	(*LaggingShard)(nil),              // 14: twinkv.v1.LaggingShard
+	(*Settings)(nil),                  // 15: twinkv.v1.Settings
+	(*GetHistoryRequest)(nil),         // 16: twinkv.v1.GetHistoryRequest
+	(*GetHistoryResponse)(nil),        // 17: twinkv.v1.GetHistoryResponse
+	(*AuditEvent)(nil),                // 18: twinkv.v1.AuditEvent
+	(*ListShardsRequest)(nil),         // 19: twinkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),        // 20: twinkv.v1.ListShardsResponse
+	(*ReplicaMembers)(nil),            // 21: twinkv.v1.ReplicaMembers
+	(*ShardStatus)(nil),               // 22: twinkv.v1.ShardStatus
+	(*OperationResponse)(nil),         // 23: twinkv.v1.OperationResponse
+	(*NodeSpec)(nil),                  // 24: twinkv.v1.NodeSpec
+	(*AddNodeRequest)(nil),            // 25: twinkv.v1.AddNodeRequest
+	(*DrainNodeRequest)(nil),          // 26: twinkv.v1.DrainNodeRequest
+	(*RemoveNodeRequest)(nil),         // 27: twinkv.v1.RemoveNodeRequest
+	(*RetireNodesRequest)(nil),        // 28: twinkv.v1.RetireNodesRequest
+	(*PlaceShardsRequest)(nil),        // 29: twinkv.v1.PlaceShardsRequest
+	(*SetMaintenanceRequest)(nil),     // 30: twinkv.v1.SetMaintenanceRequest
+	(*RecoverControllersRequest)(nil), // 31: twinkv.v1.RecoverControllersRequest
+	(*ForceAsyncRequest)(nil),         // 32: twinkv.v1.ForceAsyncRequest
+	(*UpdateSettingsRequest)(nil),     // 33: twinkv.v1.UpdateSettingsRequest
+	(*SwitchoverRequest)(nil),         // 34: twinkv.v1.SwitchoverRequest
+	(*RejoinRequest)(nil),             // 35: twinkv.v1.RejoinRequest
+	(*RecordExportRequest)(nil),       // 36: twinkv.v1.RecordExportRequest
+	(*RecordApplyRequest)(nil),        // 37: twinkv.v1.RecordApplyRequest
+	(*AppliedExport)(nil),             // 38: twinkv.v1.AppliedExport
+	(*WorkListCounts)(nil),            // 39: twinkv.v1.WorkListCounts
+	(*RecordConflictsRequest)(nil),    // 40: twinkv.v1.RecordConflictsRequest
+	(*AcceptLossRequest)(nil),         // 41: twinkv.v1.AcceptLossRequest
+	(*CheckPurgeRequest)(nil),         // 42: twinkv.v1.CheckPurgeRequest
+	(*ConfirmNoPromotionRequest)(nil), // 43: twinkv.v1.ConfirmNoPromotionRequest
+	(*TrustDiskRequest)(nil),          // 44: twinkv.v1.TrustDiskRequest
+	(*FinalizeUpgradeRequest)(nil),    // 45: twinkv.v1.FinalizeUpgradeRequest
+	(*RecordBackupEventRequest)(nil),  // 46: twinkv.v1.RecordBackupEventRequest
+	(*GetUsageRequest)(nil),           // 47: twinkv.v1.GetUsageRequest
+	(*Usage)(nil),                     // 48: twinkv.v1.Usage
+	(*RequestRate)(nil),               // 49: twinkv.v1.RequestRate
+	(*HotShard)(nil),                  // 50: twinkv.v1.HotShard
+	(*HotKey)(nil),                    // 51: twinkv.v1.HotKey
+	(*ShardSize)(nil),                 // 52: twinkv.v1.ShardSize
+	(*NodeUsage)(nil),                 // 53: twinkv.v1.NodeUsage
+	(*DiskUsage)(nil),                 // 54: twinkv.v1.DiskUsage
+	(*timestamppb.Timestamp)(nil),     // 55: google.protobuf.Timestamp
 }
 var file_api_twinkv_v1_admin_proto_depIdxs = []int32{
-	54, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
-	13, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
-	11, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
-	12, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
-	9,  // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
-	10, // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
-	14, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
+	55, // 0: twinkv.v1.Status.observed_at:type_name -> google.protobuf.Timestamp
+	14, // 1: twinkv.v1.Status.lagging_shards:type_name -> twinkv.v1.LaggingShard
+	12, // 2: twinkv.v1.Status.nodes:type_name -> twinkv.v1.NodeStatus
+	13, // 3: twinkv.v1.Status.history:type_name -> twinkv.v1.ModeChange
+	10, // 4: twinkv.v1.Status.link:type_name -> twinkv.v1.LinkStatus
+	11, // 5: twinkv.v1.Status.catch_up:type_name -> twinkv.v1.CatchUpStatus
+	15, // 6: twinkv.v1.Status.settings:type_name -> twinkv.v1.Settings
 	4,  // 7: twinkv.v1.Status.alarms:type_name -> twinkv.v1.Alarm
-	54, // 8: twinkv.v1.Status.last_backup_at:type_name -> google.protobuf.Timestamp
+	55, // 8: twinkv.v1.Status.last_backup_at:type_name -> google.protobuf.Timestamp
 	5,  // 9: twinkv.v1.Status.promotion:type_name -> twinkv.v1.PromotionStatus
 	6,  // 10: twinkv.v1.Status.missing_writes:type_name -> twinkv.v1.MissingWrites
-	54, // 11: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
-	54, // 12: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
-	8,  // 13: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
-	7,  // 14: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
-	54, // 15: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 16: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 17: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
-	54, // 18: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
-	4,  // 19: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
-	54, // 20: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
-	17, // 21: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
-	54, // 22: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
-	0,  // 23: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
-	21, // 24: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
-	1,  // 25: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
-	20, // 26: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
-	23, // 27: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
-	14, // 28: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
-	54, // 29: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
-	54, // 30: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
-	37, // 31: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
-	37, // 32: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
-	38, // 33: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
-	38, // 34: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
-	0,  // 35: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
-	49, // 36: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
-	50, // 37: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
-	51, // 38: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
-	52, // 39: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
-	48, // 40: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
-	48, // 41: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
-	48, // 42: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
-	53, // 43: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
-	2,  // 44: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
-	15, // 45: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
-	18, // 46: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
-	46, // 47: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
-	24, // 48: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
-	25, // 49: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
-	26, // 50: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
-	27, // 51: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
-	28, // 52: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
-	29, // 53: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
-	31, // 54: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
-	30, // 55: twinkv.v1.Admin.RecoverControllers:input_type -> twinkv.v1.RecoverControllersRequest
-	32, // 56: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
-	33, // 57: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
-	34, // 58: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
-	42, // 59: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
-	45, // 60: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
-	35, // 61: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
-	36, // 62: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
-	39, // 63: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
-	40, // 64: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
-	41, // 65: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
-	43, // 66: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
-	44, // 67: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
-	3,  // 68: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
-	16, // 69: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
-	19, // 70: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
-	47, // 71: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
-	22, // 72: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
-	22, // 73: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
-	22, // 74: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
-	22, // 75: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
-	22, // 76: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
-	22, // 77: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
-	22, // 78: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
-	22, // 79: twinkv.v1.Admin.RecoverControllers:output_type -> twinkv.v1.OperationResponse
-	22, // 80: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
-	22, // 81: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
-	22, // 82: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
-	22, // 83: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
-	22, // 84: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
-	22, // 85: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
-	22, // 86: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
-	22, // 87: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
-	22, // 88: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
-	22, // 89: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
-	22, // 90: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
-	22, // 91: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
-	68, // [68:92] is the sub-list for method output_type
-	44, // [44:68] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	55, // 11: twinkv.v1.PromotionStatus.promoted_at:type_name -> google.protobuf.Timestamp
+	55, // 12: twinkv.v1.MissingWrites.time:type_name -> google.protobuf.Timestamp
+	9,  // 13: twinkv.v1.MissingWrites.acceptance:type_name -> twinkv.v1.LossAcceptance
+	8,  // 14: twinkv.v1.MissingWrites.writes:type_name -> twinkv.v1.WriteCounts
+	55, // 15: twinkv.v1.MissingWrites.first_dropped_at:type_name -> google.protobuf.Timestamp
+	55, // 16: twinkv.v1.MissingWrites.last_dropped_at:type_name -> google.protobuf.Timestamp
+	7,  // 17: twinkv.v1.MissingWrites.removal_size:type_name -> twinkv.v1.RemovalSize
+	55, // 18: twinkv.v1.LossAcceptance.time:type_name -> google.protobuf.Timestamp
+	55, // 19: twinkv.v1.CatchUpStatus.estimated_finish:type_name -> google.protobuf.Timestamp
+	4,  // 20: twinkv.v1.NodeStatus.alarms:type_name -> twinkv.v1.Alarm
+	55, // 21: twinkv.v1.ModeChange.time:type_name -> google.protobuf.Timestamp
+	18, // 22: twinkv.v1.GetHistoryResponse.events:type_name -> twinkv.v1.AuditEvent
+	55, // 23: twinkv.v1.AuditEvent.time:type_name -> google.protobuf.Timestamp
+	0,  // 24: twinkv.v1.AuditEvent.action:type_name -> twinkv.v1.AuditAction
+	22, // 25: twinkv.v1.ListShardsResponse.shards:type_name -> twinkv.v1.ShardStatus
+	1,  // 26: twinkv.v1.ListShardsResponse.conditions:type_name -> twinkv.v1.ShardCondition
+	21, // 27: twinkv.v1.ListShardsResponse.local_replicas:type_name -> twinkv.v1.ReplicaMembers
+	24, // 28: twinkv.v1.AddNodeRequest.node:type_name -> twinkv.v1.NodeSpec
+	15, // 29: twinkv.v1.UpdateSettingsRequest.settings:type_name -> twinkv.v1.Settings
+	55, // 30: twinkv.v1.RecordExportRequest.first_dropped_at:type_name -> google.protobuf.Timestamp
+	55, // 31: twinkv.v1.RecordExportRequest.last_dropped_at:type_name -> google.protobuf.Timestamp
+	7,  // 32: twinkv.v1.RecordExportRequest.removal_size:type_name -> twinkv.v1.RemovalSize
+	38, // 33: twinkv.v1.RecordApplyRequest.dropped:type_name -> twinkv.v1.AppliedExport
+	38, // 34: twinkv.v1.RecordApplyRequest.removed:type_name -> twinkv.v1.AppliedExport
+	39, // 35: twinkv.v1.RecordApplyRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	39, // 36: twinkv.v1.RecordConflictsRequest.work_lists:type_name -> twinkv.v1.WorkListCounts
+	0,  // 37: twinkv.v1.RecordBackupEventRequest.action:type_name -> twinkv.v1.AuditAction
+	50, // 38: twinkv.v1.Usage.hot_shards:type_name -> twinkv.v1.HotShard
+	51, // 39: twinkv.v1.Usage.hot_keys:type_name -> twinkv.v1.HotKey
+	52, // 40: twinkv.v1.Usage.largest_shards:type_name -> twinkv.v1.ShardSize
+	53, // 41: twinkv.v1.Usage.nodes:type_name -> twinkv.v1.NodeUsage
+	49, // 42: twinkv.v1.HotShard.rate:type_name -> twinkv.v1.RequestRate
+	49, // 43: twinkv.v1.HotKey.rate:type_name -> twinkv.v1.RequestRate
+	49, // 44: twinkv.v1.NodeUsage.rate:type_name -> twinkv.v1.RequestRate
+	54, // 45: twinkv.v1.NodeUsage.disk:type_name -> twinkv.v1.DiskUsage
+	2,  // 46: twinkv.v1.Admin.GetStatus:input_type -> twinkv.v1.GetStatusRequest
+	16, // 47: twinkv.v1.Admin.GetHistory:input_type -> twinkv.v1.GetHistoryRequest
+	19, // 48: twinkv.v1.Admin.ListShards:input_type -> twinkv.v1.ListShardsRequest
+	47, // 49: twinkv.v1.Admin.GetUsage:input_type -> twinkv.v1.GetUsageRequest
+	25, // 50: twinkv.v1.Admin.AddNode:input_type -> twinkv.v1.AddNodeRequest
+	26, // 51: twinkv.v1.Admin.DrainNode:input_type -> twinkv.v1.DrainNodeRequest
+	27, // 52: twinkv.v1.Admin.RemoveNode:input_type -> twinkv.v1.RemoveNodeRequest
+	28, // 53: twinkv.v1.Admin.RetireNodes:input_type -> twinkv.v1.RetireNodesRequest
+	29, // 54: twinkv.v1.Admin.PlaceShards:input_type -> twinkv.v1.PlaceShardsRequest
+	30, // 55: twinkv.v1.Admin.SetMaintenance:input_type -> twinkv.v1.SetMaintenanceRequest
+	32, // 56: twinkv.v1.Admin.ForceAsync:input_type -> twinkv.v1.ForceAsyncRequest
+	31, // 57: twinkv.v1.Admin.RecoverControllers:input_type -> twinkv.v1.RecoverControllersRequest
+	33, // 58: twinkv.v1.Admin.UpdateSettings:input_type -> twinkv.v1.UpdateSettingsRequest
+	34, // 59: twinkv.v1.Admin.Switchover:input_type -> twinkv.v1.SwitchoverRequest
+	35, // 60: twinkv.v1.Admin.Rejoin:input_type -> twinkv.v1.RejoinRequest
+	43, // 61: twinkv.v1.Admin.ConfirmNoPromotion:input_type -> twinkv.v1.ConfirmNoPromotionRequest
+	46, // 62: twinkv.v1.Admin.RecordBackupEvent:input_type -> twinkv.v1.RecordBackupEventRequest
+	36, // 63: twinkv.v1.Admin.RecordExport:input_type -> twinkv.v1.RecordExportRequest
+	37, // 64: twinkv.v1.Admin.RecordApply:input_type -> twinkv.v1.RecordApplyRequest
+	40, // 65: twinkv.v1.Admin.RecordConflicts:input_type -> twinkv.v1.RecordConflictsRequest
+	41, // 66: twinkv.v1.Admin.AcceptLoss:input_type -> twinkv.v1.AcceptLossRequest
+	42, // 67: twinkv.v1.Admin.CheckPurge:input_type -> twinkv.v1.CheckPurgeRequest
+	44, // 68: twinkv.v1.Admin.TrustDisk:input_type -> twinkv.v1.TrustDiskRequest
+	45, // 69: twinkv.v1.Admin.FinalizeUpgrade:input_type -> twinkv.v1.FinalizeUpgradeRequest
+	3,  // 70: twinkv.v1.Admin.GetStatus:output_type -> twinkv.v1.Status
+	17, // 71: twinkv.v1.Admin.GetHistory:output_type -> twinkv.v1.GetHistoryResponse
+	20, // 72: twinkv.v1.Admin.ListShards:output_type -> twinkv.v1.ListShardsResponse
+	48, // 73: twinkv.v1.Admin.GetUsage:output_type -> twinkv.v1.Usage
+	23, // 74: twinkv.v1.Admin.AddNode:output_type -> twinkv.v1.OperationResponse
+	23, // 75: twinkv.v1.Admin.DrainNode:output_type -> twinkv.v1.OperationResponse
+	23, // 76: twinkv.v1.Admin.RemoveNode:output_type -> twinkv.v1.OperationResponse
+	23, // 77: twinkv.v1.Admin.RetireNodes:output_type -> twinkv.v1.OperationResponse
+	23, // 78: twinkv.v1.Admin.PlaceShards:output_type -> twinkv.v1.OperationResponse
+	23, // 79: twinkv.v1.Admin.SetMaintenance:output_type -> twinkv.v1.OperationResponse
+	23, // 80: twinkv.v1.Admin.ForceAsync:output_type -> twinkv.v1.OperationResponse
+	23, // 81: twinkv.v1.Admin.RecoverControllers:output_type -> twinkv.v1.OperationResponse
+	23, // 82: twinkv.v1.Admin.UpdateSettings:output_type -> twinkv.v1.OperationResponse
+	23, // 83: twinkv.v1.Admin.Switchover:output_type -> twinkv.v1.OperationResponse
+	23, // 84: twinkv.v1.Admin.Rejoin:output_type -> twinkv.v1.OperationResponse
+	23, // 85: twinkv.v1.Admin.ConfirmNoPromotion:output_type -> twinkv.v1.OperationResponse
+	23, // 86: twinkv.v1.Admin.RecordBackupEvent:output_type -> twinkv.v1.OperationResponse
+	23, // 87: twinkv.v1.Admin.RecordExport:output_type -> twinkv.v1.OperationResponse
+	23, // 88: twinkv.v1.Admin.RecordApply:output_type -> twinkv.v1.OperationResponse
+	23, // 89: twinkv.v1.Admin.RecordConflicts:output_type -> twinkv.v1.OperationResponse
+	23, // 90: twinkv.v1.Admin.AcceptLoss:output_type -> twinkv.v1.OperationResponse
+	23, // 91: twinkv.v1.Admin.CheckPurge:output_type -> twinkv.v1.OperationResponse
+	23, // 92: twinkv.v1.Admin.TrustDisk:output_type -> twinkv.v1.OperationResponse
+	23, // 93: twinkv.v1.Admin.FinalizeUpgrade:output_type -> twinkv.v1.OperationResponse
+	70, // [70:94] is the sub-list for method output_type
+	46, // [46:70] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_admin_proto_init() }
@@ -5451,16 +5534,16 @@ func file_api_twinkv_v1_admin_proto_init() {
 	}
 	file_api_twinkv_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_twinkv_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
-	file_api_twinkv_v1_admin_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_twinkv_v1_admin_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_twinkv_v1_admin_proto_rawDesc), len(file_api_twinkv_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

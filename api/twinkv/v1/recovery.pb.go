@@ -737,6 +737,7 @@ type Removal struct {
 	ExportPath string `protobuf:"bytes,7,opt,name=export_path,json=exportPath,proto3" json:"export_path,omitempty"`
 	// The shards whose removed writes key_count and byte_count may omit: each with more than 8 MiB, and all after the first
 	// 32 MiB in total, or all if the keys alone exceed that. If there is one, the export follows the start of the shards. A dry run counts everything, and lists none.
+	// `dr promote` and `dr report` print the exact counts and no large_shards once that export is complete.
 	LargeShards []uint32 `protobuf:"varint,20,rep,packed,name=large_shards,json=largeShards,proto3" json:"large_shards,omitempty"`
 	// Identifies the last removed version of each shard. Zero in a report of cluster version 4.
 	Checksum uint64 `protobuf:"fixed64,21,opt,name=checksum,proto3" json:"checksum,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
@@ -23,6 +24,13 @@ func recordExport(globals *cmdutil.Globals, command *cobra.Command, request *twi
 		return admin.RecordExport(ctx, request)
 	})
 	warnIfUnrecorded(command, err)
+}
+
+// recordRemovalExport must follow a complete export.
+func recordRemovalExport(globals *cmdutil.Globals, command *cobra.Command, summary *promotion.RemovedWritesSummary) {
+	if request := summary.DescribeExport(); request != nil {
+		recordExport(globals, command, request)
+	}
 }
 
 // recordApply must follow a run that has processed every transaction of files. current is the status before that.

@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/proof"
@@ -123,6 +124,8 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		options.OnExportStart = func(path string) {
 			command.PrintErrf("The site is promoted, and clients need not wait for the export of the removed writes to %s.\n", path)
 		}
+		var exported *promotion.RemovedWritesSummary
+		options.OnExportEnd = func(summary *promotion.RemovedWritesSummary) { exported = summary }
 		options.OnPhaseEnd = func(name string, duration time.Duration) {
 			command.PrintErrf("Phase '%s' took %s.\n", name, duration.Round(time.Millisecond))
 		}
@@ -132,6 +135,10 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		if err != nil {
 			return explainRecoveryError(err)
+		}
+		if exported != nil {
+			setRemovalSize(report, exported.GetSize())
+			recordRemovalExport(globals, command, exported)
 		}
 		if options.HoldWrites && !report.HoldWrites {
 			command.PrintErrln("Warning: writes are not held, because an earlier run chose the plan without --hold-writes.")
@@ -153,6 +160,7 @@ func newReportCommand(globals *cmdutil.Globals) *cobra.Command {
 		current, _, _ := globals.FetchStatus(command.Context()) // The stored report needs no controller.
 		if current != nil && !current.Stale && current.Generation == plan.Report.Generation {
 			plan.Report.MissingWrites, plan.Report.WritesHeld = current.MissingWrites, new(current.Settings.GetWritesHeld())
+			setRemovalSize(plan.Report, losses.FindPromotion(current, current.Generation).GetRemovalSize())
 		}
 		return globals.PrintResult(command, plan.Report, func(t *cmdutil.Table) {
 			addProgressRows(t, plan.Report)
@@ -160,6 +168,13 @@ func newReportCommand(globals *cmdutil.Globals) *cobra.Command {
 		})
 	}
 	return command
+}
+
+// setRemovalSize replaces the partial counts of report, unless size is nil.
+func setRemovalSize(report *twinkvv1.PromotionReport, size *twinkvv1.RemovalSize) {
+	if removal := report.Removal; size != nil && len(removal.GetLargeShards()) > 0 {
+		removal.KeyCount, removal.ByteCount, removal.LargeShards = size.KeyCount, size.ByteCount, nil
+	}
 }
 
 func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
@@ -223,10 +238,11 @@ func addConsistencyRows(t *cmdutil.Table, report *twinkvv1.PromotionReport) {
 		if removal.SnapshotTime != nil {
 			writes = "the writes after " + removal.SnapshotTime.AsTime().Format(time.RFC3339)
 		}
-		t.AddRow(label, fmt.Sprintf("%s to %d keys (%d bytes) in %d shards", writes, removal.KeyCount, removal.ByteCount, removal.ShardCount))
-	}
-	if shards := removal.GetLargeShards(); len(shards) > 0 {
-		t.AddRow("", fmt.Sprintf("and further writes in %d of those shards, which are not counted", len(shards)))
+		size := fmt.Sprintf("%d keys (%d bytes)", removal.KeyCount, removal.ByteCount)
+		if len(removal.LargeShards) > 0 {
+			size = "an unknown number of keys"
+		}
+		t.AddRow(label, fmt.Sprintf("%s to %s in %d shards", writes, size, removal.ShardCount))
 	}
 	if path := removal.GetExportPath(); path != "" {
 		t.AddRow("Exported to:", path)

@@ -18,7 +18,7 @@ func newReconcileRemovedCommand(globals *cmdutil.Globals) *cobra.Command {
 		Use:   "removed",
 		Short: "Export again the writes that a consistent promotion removed",
 		Long: "The shards store those writes until they are applied or their loss is accepted. This command copies them from the\n" +
-			"running cluster to a file for 'dr reconcile apply', and changes nothing.",
+			"running cluster to a file for 'dr reconcile apply', and changes no data.",
 		Args: cobra.NoArgs,
 	}
 	flags := addCoordinatorFlags(command, globals)
@@ -46,8 +46,10 @@ func newReconcileRemovedCommand(globals *cmdutil.Globals) *cobra.Command {
 		if err != nil {
 			return explainRecoveryError(err)
 		}
+		recordRemovalExport(globals, command, summary)
 		return globals.PrintResult(command, summary, func(t *cmdutil.Table) {
 			t.AddRow("Removed by:", fmt.Sprintf("the promotion to generation %d, from %d shards", summary.Generation, summary.ShardCount))
+			t.AddRow("Exported:", fmt.Sprintf("%d keys (%d bytes)", summary.KeyCount, summary.ByteCount))
 			t.AddRow("Exported to:", summary.ExportPath)
 		})
 	}

@@ -28,7 +28,7 @@ func listExportedWrites(entry *lossespb.Entry) (list []exportedWrites) {
 		list = append(list, exportedWrites{description.WriteCount, export.Result, firstTime, description.LastDroppedAt})
 	}
 	if removed != nil {
-		writeCount := cmp.Or(removed.Result.GetWriteCount(), removed.WriteCount) // The report omits parts of large shards.
+		writeCount := cmp.Or(removed.Result.GetWriteCount(), removed.ExportedSize.GetKeyCount(), removed.WriteCount)
 		list = append(list, exportedWrites{writeCount, removed.Result, removed.FirstRemovedAt, removed.LastRemovedAt})
 	}
 	return list
@@ -45,13 +45,19 @@ func (w exportedWrites) countDroppedWrites() uint64 {
 // describeWrites sets the counts and the times of described. Only the size of the exports is known before that of the old disks.
 func describeWrites(entry *lossespb.Entry, described *twinkvv1.MissingWrites) {
 	exports := listExportedWrites(entry)
-	for _, export := range exports {
-		described.ExportedWriteCount = new(described.GetExportedWriteCount() + export.writeCount)
+	described.RemovalSize = entry.Removed.GetExportedSize()
+	areCountsKnown := !entry.Removed.GetIsWriteCountPartial() || described.RemovalSize != nil || entry.Removed.Result != nil
+	if areCountsKnown {
+		for _, export := range exports {
+			described.ExportedWriteCount = new(described.GetExportedWriteCount() + export.writeCount)
+		}
 	}
 	if entry.Cause != lossespb.Cause_CAUSE_PROMOTION || entry.Revision == 0 || entry.MayHaveDroppedWrites && findBestExport(entry) == nil {
 		return
 	}
-	described.Writes = countWrites(entry, exports)
+	if areCountsKnown {
+		described.Writes = countWrites(entry, exports)
+	}
 	described.FirstDroppedAt, described.LastDroppedAt = computePeriod(exports)
 }
 

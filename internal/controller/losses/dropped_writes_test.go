@@ -76,3 +76,27 @@ func TestPeriodCoversBothExports(t *testing.T) {
 		require.Equal(t, test.expectedUnixMillis, [2]int64{missing.FirstDroppedAt.AsTime().UnixMilli(), missing.LastDroppedAt.AsTime().UnixMilli()}, name)
 	}
 }
+
+func TestPartialCountOfRemovedWritesIsNotReported(t *testing.T) {
+	setPartialVerdict := func(l Ledger) (Ledger, error) {
+		return l.SetVerdict(2, Verdict{
+			Revision: 1, MayHaveDroppedWrites: true, RemovalPath: "removed.jsonl", RemovedWriteCount: 5, IsRemovedWriteCountPartial: true,
+		}), nil
+	}
+	setSize := func(l Ledger) (Ledger, error) { return l.SetRemovalSize(2, &twinkvv1.RemovalSize{KeyCount: 1000}) }
+	for name, test := range map[string]struct {
+		expectedCount *uint64
+		transitions   []transition
+	}{
+		"no export":             {nil, []transition{promoteWithLoss, setPartialVerdict, exportAll}},
+		"earlier release":       {nil, []transition{promoteWithRemoval(0, 0), setPartialVerdict, exportAll}},
+		"complete export":       {new(uint64(1010)), []transition{promoteWithLoss, setPartialVerdict, exportAll, setSize, setPartialVerdict}},
+		"export before verdict": {new(uint64(1010)), []transition{promoteWithLoss, setSize, setPartialVerdict, exportAll}},
+		"apply":                 {new(uint64(15)), []transition{promoteWithLoss, setPartialVerdict, exportAll, applyWithOutcomes(10, 5)}},
+	} {
+		missing := runTransitions(t, test.transitions...).ListMissingWrites()[0]
+		require.Equal(t, test.expectedCount, missing.ExportedWriteCount, name)
+		require.Equal(t, test.expectedCount == nil, missing.Writes == nil, name)
+		require.Equal(t, missing.GetExportedWriteCount(), missing.Writes.GetDropped(), name)
+	}
+}

@@ -25,6 +25,8 @@ type Verdict struct {
 	RemovalPath string
 	// RemovalChecksum and RemovedWriteCount are the checksum and the key count of its twinkvv1.Removal.
 	RemovalChecksum, RemovedWriteCount uint64
+	// IsRemovedWriteCountPartial is set if RemovedWriteCount is only a lower bound.
+	IsRemovedWriteCountPartial bool
 	// FirstRemovedAt and LastRemovedAt are its snapshot time and the time of its last command. Each may be nil.
 	FirstRemovedAt, LastRemovedAt *timestamppb.Timestamp
 }
@@ -57,6 +59,11 @@ func (l Ledger) addUnknownPromotions(last uint32) Ledger {
 func (l Ledger) SetVerdict(generation uint32, verdict Verdict) Ledger {
 	entry := l.getPromotion(generation)
 	addsRemoval := verdict.RemovalPath != "" && entry.Removed.GetExportPath() == ""
+	if verdict.IsRemovedWriteCountPartial && !addsRemoval && entry.Removed != nil && !entry.Removed.IsWriteCountPartial {
+		entry = proto.CloneOf(entry) // An earlier release has recorded the removal.
+		entry.Removed.IsWriteCountPartial = true
+		l = l.putEntry(entry)
+	}
 	if verdict.Revision <= entry.Revision && !addsRemoval && (entry.MayHaveDroppedWrites || !verdict.MayHaveDroppedWrites) {
 		return l
 	}
@@ -67,6 +74,7 @@ func (l Ledger) SetVerdict(generation uint32, verdict Verdict) Ledger {
 		entry.Removed = &lossespb.RemovedWrites{
 			ExportPath: verdict.RemovalPath, Checksum: verdict.RemovalChecksum, WriteCount: verdict.RemovedWriteCount, Result: entry.Removed.GetResult(),
 			FirstRemovedAt: verdict.FirstRemovedAt, LastRemovedAt: verdict.LastRemovedAt,
+			IsWriteCountPartial: verdict.IsRemovedWriteCountPartial, ExportedSize: entry.Removed.GetExportedSize(),
 		}
 	}
 	return l.putEntry(entry)
@@ -111,6 +119,17 @@ func (l Ledger) AddExport(description *twinkvv1.RecordExportRequest) (Ledger, er
 		entry.Acceptance = nil
 	}
 	appendExport(entry, added)
+	return l.putEntry(entry), nil
+}
+
+// SetRemovalSize records a complete export of the writes that the promotion to generation has removed.
+func (l Ledger) SetRemovalSize(generation uint32, size *twinkvv1.RemovalSize) (Ledger, error) {
+	if err := l.checkPromotion(generation); err != nil {
+		return l, err
+	}
+	entry := proto.CloneOf(l.getPromotion(generation))
+	entry.Removed = cmp.Or(entry.Removed, &lossespb.RemovedWrites{}) // The export can precede the verdict.
+	entry.Removed.ExportedSize = size
 	return l.putEntry(entry), nil
 }
 

@@ -171,6 +171,11 @@ func (r *Recorder) planLossChange(next losses.Ledger, err error, detail string) 
 
 // RecordExport plans a RecordExportRequest.
 func (r *Recorder) RecordExport(request *twinkvv1.RecordExportRequest) (*controlpb.Change, string, error) {
+	if size := request.RemovalSize; size != nil {
+		next, err := r.ObserveLosses().SetRemovalSize(request.Generation, size)
+		return r.planLossChange(next, err, fmt.Sprintf("exported %s that the promotion to generation %d removed",
+			controlpb.FormatCount(size.KeyCount, "write"), request.Generation))
+	}
 	next, err := r.ObserveLosses().AddExport(request)
 	return r.planLossChange(next, err, fmt.Sprintf("exported %s that the promotion to generation %d dropped (complete=%t, checksum=%016x)",
 		controlpb.FormatCount(request.WriteCount, "write"), request.Generation, request.Complete, request.Checksum))

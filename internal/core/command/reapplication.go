@@ -519,6 +519,16 @@ func (r *Reapplication) ComputeInstalledForm(sums Counters, version base.Version
 	return &installed
 }
 
+// CountWrittenBytes returns the size of the keys and values of the writes that CountWrites counts.
+func (r *Reapplication) CountWrittenBytes() (size int) {
+	for index := range r.Writes {
+		if write := &r.Writes[index]; !write.IsCondition {
+			size += len(write.Key) + len(write.Value)
+		}
+	}
+	return size
+}
+
 // CountWrites returns the number of r.Writes without IsCondition.
 func (r *Reapplication) CountWrites() (count int) {
 	for index := range r.Writes {

@@ -51,6 +51,8 @@ type PromoteOptions struct {
 	Exports ExportLocation
 	// OnExportStart, unless it is nil, is called before that export, when the site is already promoted.
 	OnExportStart func(path string)
+	// OnExportEnd, unless it is nil, is called once that export is complete. summary also counts Removal.LargeShards.
+	OnExportEnd func(summary *RemovedWritesSummary)
 	// OnPhaseEnd, unless it is nil, gets the name and the duration of each phase, also of one that fails.
 	OnPhaseEnd func(name string, duration time.Duration)
 	// WaitForRetry must be set with Exports; see RemovedWritesOptions.

@@ -53,6 +53,8 @@ type shardProgress struct {
 type encodedPart struct {
 	partID
 	appendPieces func() error
+	// keyCount and byteCount are its share of the RemovedWritesSummary.
+	keyCount, byteCount uint64
 	// lastVersion is that of the last piece, or of the first one that has reached the limit. It is zero without a piece.
 	lastVersion  base.Version
 	isUnreadable bool
@@ -131,6 +133,8 @@ func (p *partPipeline) appendPart(part *encodedPart) error {
 	if part.isUnreadable && !hasReachedLimit {
 		p.failedShards = append(p.failedShards, p.current)
 	}
+	p.copier.summary.KeyCount += part.keyCount
+	p.copier.summary.ByteCount += part.byteCount
 	return part.appendPieces()
 }
 
@@ -211,6 +215,10 @@ func (p *partPipeline) encodePart(id partID, part *failoverpb.RemovedPart) (enco
 		encoded.lastVersion, pieces = pieces[index].Version, pieces[:index]
 	} else if len(pieces) > 0 {
 		encoded.lastVersion = pieces[len(pieces)-1].Version
+	}
+	for _, piece := range pieces {
+		encoded.keyCount += uint64(piece.CountWrites())
+		encoded.byteCount += uint64(piece.CountWrittenBytes())
 	}
 	encoded.appendPieces = p.export.EncodePieces(base.ShardID(id.shard.id), pieces)
 	return encoded, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -45,10 +46,28 @@ type RemovedWritesSummary struct {
 	ExportPath string          `json:"export_path"`
 	Generation base.Generation `json:"generation"`
 	ShardCount int             `json:"shard_count"`
+	// KeyCount and ByteCount are those fields of twinkvv1.Removal, for the writes in the export.
+	KeyCount  uint64 `json:"key_count"`
+	ByteCount uint64 `json:"byte_count"`
 	// The export lacks ReleasedShards and UnavailableShards, and has only the first transactions of UnreadableShards.
 	ReleasedShards    []uint32 `json:"released_shards,omitempty"`
 	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
 	UnreadableShards  []uint32 `json:"unreadable_shards,omitempty"`
+
+	clusterVersion version.Version
+}
+
+// GetSize returns KeyCount and ByteCount.
+func (s *RemovedWritesSummary) GetSize() *twinkvv1.RemovalSize {
+	return &twinkvv1.RemovalSize{KeyCount: s.KeyCount, ByteCount: s.ByteCount}
+}
+
+// DescribeExport returns the record of a complete export, or nil if a controller could take it for an export of the old disks.
+func (s *RemovedWritesSummary) DescribeExport() *twinkvv1.RecordExportRequest {
+	if s.clusterVersion < version.V6 {
+		return nil
+	}
+	return &twinkvv1.RecordExportRequest{Generation: uint32(s.Generation), RemovalSize: s.GetSize()}
 }
 
 func (s *RemovedWritesSummary) checkComplete() (err error) {
@@ -106,6 +125,9 @@ func completeExport(c *failover.Coordinator, plan *failoverpb.Plan, options Prom
 		return fmt.Errorf("the site is promoted, but %w", err)
 	}
 	plan.Report.Removal.ExportPath = summary.ExportPath
+	if options.OnExportEnd != nil {
+		options.OnExportEnd(summary)
+	}
 	return nil
 }
 
@@ -184,7 +206,7 @@ func (r *removedWritesCopier) locateShards(plan *failoverpb.Plan) (err error) {
 			r.summary.UnavailableShards = append(r.summary.UnavailableShards, shard)
 		}
 	}
-	r.summary.ShardCount = len(r.shards)
+	r.summary.ShardCount, r.summary.clusterVersion = len(r.shards), r.view.ClusterVersion
 	return nil
 }
 
@@ -219,6 +241,7 @@ func (r *removedWritesCopier) attemptExport(options RemovedWritesOptions) error 
 		return err
 	}
 	defer export.Close()
+	r.summary.KeyCount, r.summary.ByteCount = 0, 0
 	failedShards, err := r.copyShards(export)
 	for _, failed := range failedShards {
 		failed.shard.recordFailure(failed.endVersion)

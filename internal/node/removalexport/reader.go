@@ -181,12 +181,8 @@ func (s *removalSession) readPage(overlay *kv.Store, request *failoverpb.ReadCha
 	encoded := s.makePage(s.reader.RemovalStart, page.HasMore)
 	encoded.Size = uint64(page.Size)
 	for index := range page.Pieces {
-		for _, write := range page.Pieces[index].Writes {
-			if !write.IsCondition {
-				*encoded.KeyCount++
-				encoded.ByteCount += uint64(len(write.Key) + len(write.Value))
-			}
-		}
+		*encoded.KeyCount += uint64(page.Pieces[index].CountWrites())
+		encoded.ByteCount += uint64(page.Pieces[index].CountWrittenBytes())
 		for _, removed := range page.Pieces[index].Requests {
 			if version := uint64(removed.Result.Version); version < cmp.Or(encoded.FirstReappliedVersion, encoded.FirstVersion) {
 				encoded.FirstReappliedVersion = version

@@ -75,6 +75,8 @@ func DescribeLoss(record *controlpb.PromotionRecord) losses.Verdict {
 		RemovedWriteCount:    record.Report.Removal.GetKeyCount(),
 		FirstRemovedAt:       record.Report.Removal.GetSnapshotTime(),
 		LastRemovedAt:        record.Report.Removal.GetLastCommandTime(),
+
+		IsRemovedWriteCountPartial: len(record.Report.Removal.GetLargeShards()) > 0,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -21,6 +22,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/failover/promotion"
@@ -244,13 +246,25 @@ func (f *fixture) readNodePeakMiB() (peak float64) {
 
 func TestLargeShardIsRemovedAndPutBack(t *testing.T) {
 	f := prepareRemoval(t, workload{keyCount: 400, valueSize: 64 << 10, hasOldValues: true})
+	expectedSize := regexp.MustCompile(`to \d+ keys \(\d+ bytes\) in`).FindString(f.RunCommand("dr", "promote", "--consistent", "--dry-run"))
+	require.NotEmpty(t, expectedSize)
 	// A limit on the file size fails the export of the large shard.
 	output, err := exec.CommandContext(f.Context, "sh", "-c", `ulimit -f 2048 && exec "$@"`, "sh", f.Cluster.GetBinaryPath(),
 		"dr", "promote", "--consistent", "--export-directory", f.exportDirectory, "--config", f.Cluster.GetClientConfigPath()).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "the site is promoted")
-	f.runPromotion()
-	require.Contains(t, f.RunCommand("dr", "report"), "further writes in 1 of those shards")
+	var missing *twinkvv1.MissingWrites
+	readMissingWrites := func(status *twinkvv1.Status) bool {
+		missing = losses.FindPromotion(status, 2)
+		return missing.GetUnappliedRemovalPath() != ""
+	}
+	f.WaitForStatus(readMissingWrites)
+	require.Nil(t, missing.ExportedWriteCount)
+	require.Contains(t, f.RunCommand("dr", "report"), "to an unknown number of keys in")
+	require.Contains(t, f.RunCommand("dr", "promote", "--consistent", "--export-directory", f.exportDirectory), expectedSize)
+	require.Contains(t, f.RunCommand("dr", "report"), expectedSize)
+	f.WaitForStatus(readMissingWrites)
+	require.Contains(t, expectedSize, fmt.Sprintf("to %d keys", missing.GetExportedWriteCount()))
 	f.requireValues(f.keyCount, 'o')
 	f.waitForReplicas()
 	paths, err := filepath.Glob(filepath.Join(f.exportDirectory, "*"))

@@ -427,8 +427,12 @@ type RemovedWrites struct {
 	// twinkv.v1.Removal.snapshot_time and last_command_time.
 	FirstRemovedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=first_removed_at,json=firstRemovedAt,proto3" json:"first_removed_at,omitempty"`
 	LastRemovedAt  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=last_removed_at,json=lastRemovedAt,proto3" json:"last_removed_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if write_count omits writes of twinkv.v1.Removal.large_shards.
+	IsWriteCountPartial bool `protobuf:"varint,7,opt,name=is_write_count_partial,json=isWriteCountPartial,proto3" json:"is_write_count_partial,omitempty"`
+	// Unset until a command has recorded a complete export.
+	ExportedSize  *v1.RemovalSize `protobuf:"bytes,8,opt,name=exported_size,json=exportedSize,proto3" json:"exported_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemovedWrites) Reset() {
@@ -503,6 +507,20 @@ func (x *RemovedWrites) GetLastRemovedAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RemovedWrites) GetIsWriteCountPartial() bool {
+	if x != nil {
+		return x.IsWriteCountPartial
+	}
+	return false
+}
+
+func (x *RemovedWrites) GetExportedSize() *v1.RemovalSize {
+	if x != nil {
+		return x.ExportedSize
+	}
+	return nil
+}
+
 var File_internal_controller_losses_lossespb_losses_proto protoreflect.FileDescriptor
 
 const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
@@ -541,7 +559,7 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"\bstate_id\x18\x02 \x01(\x04R\astateId\"|\n" +
 	"\x06Export\x12@\n" +
 	"\vdescription\x18\x01 \x01(\v2\x1e.twinkv.v1.RecordExportRequestR\vdescription\x120\n" +
-	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\xa9\x02\n" +
+	"\x06result\x18\x02 \x01(\v2\x18.twinkv.v1.AppliedExportR\x06result\"\x9b\x03\n" +
 	"\rRemovedWrites\x12\x1f\n" +
 	"\vexport_path\x18\x01 \x01(\tR\n" +
 	"exportPath\x120\n" +
@@ -550,7 +568,9 @@ const file_internal_controller_losses_lossespb_losses_proto_rawDesc = "" +
 	"\vwrite_count\x18\x04 \x01(\x04R\n" +
 	"writeCount\x12D\n" +
 	"\x10first_removed_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x0efirstRemovedAt\x12B\n" +
-	"\x0flast_removed_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\rlastRemovedAt*k\n" +
+	"\x0flast_removed_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\rlastRemovedAt\x123\n" +
+	"\x16is_write_count_partial\x18\a \x01(\bR\x13isWriteCountPartial\x12;\n" +
+	"\rexported_size\x18\b \x01(\v2\x16.twinkv.v1.RemovalSizeR\fexportedSize*k\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_PROMOTION\x10\x01\x12\x11\n" +
@@ -584,6 +604,7 @@ var file_internal_controller_losses_lossespb_losses_proto_goTypes = []any{
 	(*v1.WorkListCounts)(nil),      // 8: twinkv.v1.WorkListCounts
 	(*v1.RecordExportRequest)(nil), // 9: twinkv.v1.RecordExportRequest
 	(*v1.AppliedExport)(nil),       // 10: twinkv.v1.AppliedExport
+	(*v1.RemovalSize)(nil),         // 11: twinkv.v1.RemovalSize
 }
 var file_internal_controller_losses_lossespb_losses_proto_depIdxs = []int32{
 	2,  // 0: twinkv.losses.Ledger.entries:type_name -> twinkv.losses.Entry
@@ -599,11 +620,12 @@ var file_internal_controller_losses_lossespb_losses_proto_depIdxs = []int32{
 	10, // 10: twinkv.losses.RemovedWrites.result:type_name -> twinkv.v1.AppliedExport
 	6,  // 11: twinkv.losses.RemovedWrites.first_removed_at:type_name -> google.protobuf.Timestamp
 	6,  // 12: twinkv.losses.RemovedWrites.last_removed_at:type_name -> google.protobuf.Timestamp
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 13: twinkv.losses.RemovedWrites.exported_size:type_name -> twinkv.v1.RemovalSize
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_losses_lossespb_losses_proto_init() }
