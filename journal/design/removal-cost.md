@@ -69,7 +69,8 @@ In that run, the shards with a third voter never outnumbered the unlocked ones, 
 `dr promote` waited 2 s for silent endpoints, and 2 s more for the other silent nodes that it learned of. Both waits now overlap, and take 2.25 s.
 
 The fence has just waited that long for the same site, so the promotion first probes for 250 ms. That suffices if the fence is at most a minute old, neither has reached a primary node, every secondary node
-answers with a current disk, and none knows of a switchover. Otherwise a primary node may be a witness, or the only evidence of a conflicting promotion, and the whole probe follows.
+answers with a current disk, and none knows of a switchover. The fence must also have no evidence from the operator, which a late primary node [could refute](../bugs/short-probe-misses-refutation.md).
+Otherwise a primary node may be a witness, or the only evidence of a conflicting promotion, and the whole probe follows.
 
 ## Result
 

@@ -15,11 +15,14 @@ const (
 	maxSilentFenceAge = time.Minute
 )
 
-// probeAfterFence is Coordinator.ProbeCluster, except that it does not repeat the fence's whole wait for a lost site. No proof
-// depends on that wait, because a node can return right after any timeout.
+// probeAfterFence is Coordinator.ProbeCluster, except that it does not repeat the fence's whole wait for a lost site. A
+// c.ProbeTimeout other than the default applies in full.
 func probeAfterFence(c *failover.Coordinator) (*failover.ClusterView, error) {
+	if cmp.Or(c.ProbeTimeout, failover.DefaultProbeTimeout) != failover.DefaultProbeTimeout {
+		return c.ProbeCluster()
+	}
 	short, start := *c, c.GetWallTime()
-	short.ProbeTimeout = cmp.Or(c.ProbeTimeout, failover.DefaultProbeTimeout) / shortProbeDivisor
+	short.ProbeTimeout = failover.DefaultProbeTimeout / shortProbeDivisor
 	view, err := short.ProbeCluster()
 	hasTimedOut := c.GetWallTime().Sub(start).Abs() >= short.ProbeTimeout
 	if !hasTimedOut || err == nil && isOnlyFencedSiteSilent(view, c.GetWallTime()) {
@@ -29,11 +32,13 @@ func probeAfterFence(c *failover.Coordinator) (*failover.ClusterView, error) {
 }
 
 // isOnlyFencedSiteSilent reports whether neither view nor a recent fence has reached the primary site, and that site is not needed
-// as a witness: every secondary node has answered with a current disk, and knows of no switchover.
+// as a witness: the fence has no operator's evidence that it could refute, and every secondary node has answered with a current
+// disk and knows of no switchover.
 func isOnlyFencedSiteSilent(view *failover.ClusterView, now time.Time) bool {
 	secondaries := view.ListIntact(view.GetSecondarySite())
 	fence := findLatestFence(secondaries)
 	return fence != nil && fence.FencedSite == view.SiteNames[view.PrimarySite] && len(fence.PrimaryNodes) == 0 &&
+		fence.PrimaryStoppedAt == nil && fence.HighestAckedStateId == 0 &&
 		now.Sub(fence.ConfirmedAt.AsTime()).Abs() <= maxSilentFenceAge &&
 		len(view.States)+len(view.RolledBack) == len(secondaries) && len(view.ListMissing(view.GetSecondarySite(), secondaries)) == 0 &&
 		!slices.ContainsFunc(secondaries, func(node failover.NodeResponse) bool { return !node.State.DiskCurrent }) &&

@@ -39,21 +39,33 @@ func TestPromotionDoesNotWaitAgainForFencedSite(t *testing.T) {
 		name                        string
 		fenceAge                    time.Duration
 		hasSlowNode, expectsTimeout bool
+		evidence                    string
+		probeTimeout                time.Duration
 	}{
-		{"recent fence", time.Second, false, false},
-		{"old fence", 2 * time.Minute, false, true},
-		{"slow secondary node", time.Second, true, true},
+		{"recent fence", time.Second, false, false, "", 0},
+		{"old fence", 2 * time.Minute, false, true, "", 0},
+		{"slow secondary node", time.Second, true, true, "", 0},
+		{"stop time", time.Second, false, true, "time", 0},
+		{"state ID", time.Second, false, true, "state", 0},
+		{"longer timeout", time.Second, false, true, "", 3 * time.Second},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			simtest.RunDisasterTest(t, func(c *sim.Cluster) {
-				_, err := promotion.FencePrimary(c.NewCoordinator(nil), c.DestroySite(simtest.East))
+				options := c.DestroySite(simtest.East)
+				if test.evidence != "time" {
+					options.PrimaryStoppedAt = time.Time{}
+				}
+				if options.HighestAckedStateID = 0; test.evidence == "state" {
+					options.HighestAckedStateID = 1
+				}
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), options)
 				require.NoError(t, err)
 				c.RunFor(test.fenceAge)
 				coordinator, caller := c.NewCoordinator(nil), silentCaller{RecoveryCaller: &sim.RecoveryCaller{Cluster: c}}
 				if test.hasSlowNode {
 					caller.slowNode = c.GetSiteNodes(simtest.West)[0].Spec.Name
 				}
-				coordinator.Caller = caller
+				coordinator.Caller, coordinator.ProbeTimeout = caller, test.probeTimeout
 				start := c.GetWallTime()
 
 				report, err := promotion.PromoteSecondary(coordinator, promotion.PromoteOptions{})
