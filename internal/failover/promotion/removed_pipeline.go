@@ -13,29 +13,36 @@ import (
 )
 
 const (
-	// exportWorkerCount bounds the responses in memory. Each has about fullPartSize, and at most one part more than
-	// failoverpb.MaxRemovalPageSize.
-	exportWorkerCount = 16
+	// The number of workers bounds the responses in memory. Each has about fullPartSize, and at most one part more than
+	// failoverpb.MaxRemovalPageSize. A node delays its response to pace the export, so each node needs workersPerNode.
+	minExportWorkerCount = 16
+	maxExportWorkerCount = 64
+	workersPerNode       = 2
 	// maxNodeRequestCount leaves room for other commands in the queue of a participant.Participant.
 	maxNodeRequestCount = 3
 )
 
 // partPipeline copies the stored parts of all shards to an export. Each worker takes a batch, reads and encodes it, and
-// appends it after the previous batch. A worker waits only for earlier batches, so one alone also completes the export.
+// appends it. A batch that continues a shard follows the previous batch, and any other is appended once it is encoded, so a slow
+// node delays only its own shards. One worker alone also completes the export.
 type partPipeline struct {
 	copier *removedWritesCopier
 	export RemovalExport
 	// requestSlots has a semaphore for each node.
 	requestSlots []chan struct{}
+	// appendToken has an element while no batch is being appended and no shard is appended in part.
+	appendToken chan struct{}
+	// failed is closed once err is set.
+	failed chan struct{}
 
 	// mutex guards the following three fields.
 	mutex    sync.Mutex
 	schedule *partSchedule
-	// lastAppended is closed once the worker of the newest batch has appended it, or has failed.
-	lastAppended chan struct{}
-	err          error
+	// nextTokenSource passes the token to the next batch. It is appendToken unless that batch continues a shard.
+	nextTokenSource chan struct{}
+	err             error
 
-	// Only the worker that appends uses the other fields. current is the shard of the last part.
+	// Only the worker with the token uses the other fields. current is the shard of the last part.
 	current      shardProgress
 	failedShards []shardProgress
 }
@@ -62,15 +69,18 @@ type encodedPart struct {
 
 // copyShards returns the shards of which export has only a beginning, because their sources cannot read a part.
 func (r *removedWritesCopier) copyShards(export RemovalExport) (failedShards []shardProgress, _ error) {
-	p := &partPipeline{copier: r, export: export, schedule: newPartSchedule(r.shards, len(r.nodes)), lastAppended: make(chan struct{})}
-	close(p.lastAppended)
+	p := &partPipeline{copier: r, export: export, schedule: newPartSchedule(r.shards, len(r.nodes)), failed: make(chan struct{})}
+	p.appendToken = make(chan struct{}, 1)
+	p.nextTokenSource = p.appendToken
+	p.appendToken <- struct{}{}
 	for range r.nodes {
 		p.requestSlots = append(p.requestSlots, make(chan struct{}, maxNodeRequestCount))
 	}
 	if r.coordinator.RunConcurrently == nil {
 		p.runWorker()
 	} else {
-		r.coordinator.RunConcurrently(slices.Repeat([]func(){p.runWorker}, exportWorkerCount))
+		workerCount := min(max(workersPerNode*len(r.nodes), minExportWorkerCount), maxExportWorkerCount)
+		r.coordinator.RunConcurrently(slices.Repeat([]func(){p.runWorker}, workerCount))
 	}
 	return p.failedShards, p.err
 }
@@ -83,16 +93,29 @@ func (p *partPipeline) runWorker() {
 			p.mutex.Unlock()
 			return
 		}
-		previous, appended := p.lastAppended, make(chan struct{})
-		p.lastAppended = appended
+		tokenSource, tokenTarget := p.nextTokenSource, p.appendToken
+		if !batch.parts[len(batch.parts)-1].isLast() {
+			tokenTarget = make(chan struct{}, 1)
+		}
+		p.nextTokenSource = tokenTarget
 		p.mutex.Unlock()
 
 		parts, err := p.encodeParts(batch.nodeIndex, batch.parts)
-		<-previous
-		if p.recordError(err) == nil {
-			_ = p.recordError(p.appendBatch(batch, parts)) // copyShards returns it.
+		p.mutex.Lock()
+		p.schedule.finishRead(batch)
+		p.mutex.Unlock()
+		if p.recordError(err) != nil { // copyShards returns it.
+			return
 		}
-		close(appended)
+		select {
+		case <-tokenSource:
+		case <-p.failed:
+			return
+		}
+		if p.recordError(p.appendBatch(batch, parts)) != nil {
+			return
+		}
+		tokenTarget <- struct{}{}
 	}
 }
 
@@ -100,7 +123,10 @@ func (p *partPipeline) runWorker() {
 func (p *partPipeline) recordError(err error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.err = cmp.Or(p.err, err)
+	if p.err == nil && err != nil {
+		p.err = err
+		close(p.failed)
+	}
 	return p.err
 }
 

@@ -57,7 +57,9 @@ type testNode struct {
 type testSite struct {
 	t     *testing.T
 	nodes []*testNode
-	mutex sync.Mutex
+	// paddedPiece, unless it is nil, replaces the first piece of each part.
+	paddedPiece []byte
+	mutex       sync.Mutex
 	// residentCount is the number of parts that are encoded and not appended.
 	residentCount, maxResidentCount int
 	exported                        []testPiece
@@ -84,7 +86,11 @@ func (s *testSite) CallNodes(nodes []topology.Node, request *failoverpb.Request,
 	}
 	result := &failoverpb.RemovedWrites{}
 	for _, cursor := range cursors[:min(len(cursors), node.maxPartCount)] {
-		result.Parts, node.partCount = append(result.Parts, node.replicas[cursor.Shard].readPart(int(cursor.PartIndex))), node.partCount+1
+		part := node.replicas[cursor.Shard].readPart(int(cursor.PartIndex))
+		if s.paddedPiece != nil {
+			part.Pieces[0] = s.paddedPiece
+		}
+		result.Parts, node.partCount = append(result.Parts, part), node.partCount+1
 	}
 	return []failoverpb.Reply{{Response: &failoverpb.Response{State: &failoverpb.NodeState{}, RemovedWrites: result}}}
 }
@@ -239,7 +245,7 @@ func TestSlowNodeDoesNotFillMemoryOfExport(t *testing.T) {
 		site.nodes[0].latency = time.Second
 		_, err := site.runExport(1, true)
 		require.NoError(t, err)
-		require.LessOrEqual(t, site.maxResidentCount, exportWorkerCount)
+		require.LessOrEqual(t, site.maxResidentCount, minExportWorkerCount)
 	})
 }
 
@@ -252,4 +258,41 @@ func TestLostNodeEndsExportAfterOneTimeout(t *testing.T) {
 		require.False(t, site.isCommitted)
 		require.Equal(t, 2*time.Minute, time.Since(start))
 	})
+}
+
+// measureSmallShardExport returns the simulated duration of an export of 20,000 shards with one part each, from two replicas
+// each on 30 nodes. The first slowNodeCount nodes have slowLatency instead of latency.
+func measureSmallShardExport(t *testing.T, latency, slowLatency time.Duration, slowNodeCount int) (duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		const shardCount, nodeCount = 20_000, 30
+		site, random, start := &testSite{t: t}, rand.New(rand.NewPCG(1, 0)), time.Now()
+		writes := make([]command.ExportedWrite, 1)
+		writes[0].Key, writes[0].Value, writes[0].Version = []byte("key"), make([]byte, 140<<10), 1
+		site.paddedPiece = command.EncodeRemovalPiece(command.Reapplication{Version: 1, Writes: writes})
+		site.addNodes(nodeCount)
+		for index, node := range site.nodes {
+			if node.latency = latency; index < slowNodeCount {
+				node.latency = slowLatency
+			}
+		}
+		for shard := range shardCount {
+			for _, nodeIndex := range random.Perm(nodeCount)[:2] {
+				site.nodes[nodeIndex].replicas[uint32(shard)] = &testReplica{pieces: makePieces(shard, 1, 1), piecesPerPart: 1, damagedIndex: -1}
+			}
+		}
+		_, err := site.runExport(shardCount, true)
+		require.NoError(t, err)
+		require.Len(t, site.exported, shardCount)
+		duration = time.Since(start)
+	})
+	t.Logf("slowNodeCount=%d: duration=%s", slowNodeCount, duration)
+	return duration
+}
+
+func TestExportOfSmallShardsUsesAllNodesAndPassesSlowOnes(t *testing.T) {
+	const latency = 150 * time.Millisecond
+	evenDuration := measureSmallShardExport(t, latency, latency, 0)
+	unevenDuration := measureSmallShardExport(t, latency, 4*latency, 3)
+	require.Less(t, evenDuration, 30*latency)
+	require.Less(t, unevenDuration, evenDuration*3/2)
 }

@@ -89,8 +89,8 @@ type partSchedule struct {
 	// shardsByNode has the shards that each node can provide. A started one is deleted when it is the first.
 	shardsByNode [][]*storedShard
 	isStarted    map[uint32]bool
-	// batchCounts has the number of batches of each node so far.
-	batchCounts []int
+	// batchCounts has the number of batches of each node so far, and readingCounts those that it has yet to return.
+	batchCounts, readingCounts []int
 	// next continues the shard with which the last batch ended. Its shard is nil if that is complete.
 	next partID
 	// lastPartSize is a moving average of the sizes of the last parts of shards.
@@ -100,7 +100,7 @@ type partSchedule struct {
 func newPartSchedule(shards []*storedShard, nodeCount int) *partSchedule {
 	s := &partSchedule{
 		shardsByNode: make([][]*storedShard, nodeCount), isStarted: map[uint32]bool{}, batchCounts: make([]int, nodeCount),
-		lastPartSize: fullPartSize / 4,
+		readingCounts: make([]int, nodeCount), lastPartSize: fullPartSize / 4,
 	}
 	for _, shard := range shards {
 		for _, nodeIndex := range shard.getSource().nodeIndexes {
@@ -119,6 +119,7 @@ func (s *partSchedule) takeBatch() (batch partBatch) {
 		return batch
 	}
 	s.batchCounts[batch.nodeIndex]++
+	s.readingCounts[batch.nodeIndex]++
 	for size := 0; size < fullPartSize && len(batch.parts) < maxBatchPartCount; {
 		if s.next.shard == nil {
 			if s.next.shard = s.findUnstartedShard(batch.nodeIndex); s.next.shard == nil {
@@ -135,7 +136,11 @@ func (s *partSchedule) takeBatch() (batch partBatch) {
 	return batch
 }
 
-// chooseNode returns, of the nodes that can provide the next part, one with the fewest batches. It returns -1 at the end.
+// finishRead takes a result of takeBatch whose node has answered.
+func (s *partSchedule) finishRead(batch partBatch) { s.readingCounts[batch.nodeIndex]-- }
+
+// chooseNode returns, of the nodes that can provide the next part, one with the fewest batches. A new shard prefers the
+// fewest unanswered ones, so a slow node leaves its shards to their other replicas. It returns -1 at the end.
 func (s *partSchedule) chooseNode() int {
 	var candidates []int
 	if s.next.shard != nil {
@@ -150,7 +155,12 @@ func (s *partSchedule) chooseNode() int {
 	if len(candidates) == 0 {
 		return -1
 	}
-	return slices.MinFunc(candidates, func(a, b int) int { return cmp.Compare(s.batchCounts[a], s.batchCounts[b]) })
+	return slices.MinFunc(candidates, func(a, b int) int {
+		if s.next.shard == nil && s.readingCounts[a] != s.readingCounts[b] {
+			return cmp.Compare(s.readingCounts[a], s.readingCounts[b])
+		}
+		return cmp.Compare(s.batchCounts[a], s.batchCounts[b])
+	})
 }
 
 // findUnstartedShard returns nil if the node has none.
