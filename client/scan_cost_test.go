@@ -96,3 +96,23 @@ func TestNodesOfEarlierVersionReceiveNoNewField(t *testing.T) {
 	require.Equal(t, keys, scanKeys(t, connected, "{t}"))
 	require.Zero(t, newRequestCount.Load())
 }
+
+// Transactions delete the keys in order and faster than pages follow, so the first key after any cursor has an intent.
+func TestPageOfOnlyDeletedPlaceholdersIsRepeatedWithoutThem(t *testing.T) {
+	cluster, connected := startScanCluster(t, version.Latest, client.Options{})
+	keys := putKeys(t, connected, "q/{t}/z%d", 3)
+	var deletedCount atomic.Int64
+	cluster.Nodes[0].Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+		response := execute()
+		if request.Query.GetScope().AllowsPlaceholders && len(response.Page.Items) > 0 {
+			placeholder := command.MakePlaceholder(fmt.Appendf(nil, "q/{t}/%09d", deletedCount.Add(1)), 0)
+			response.Page.Items, response.Page.HasMore = []command.Item{placeholder}, true
+		}
+		return response
+	})
+	page, err := connected.Scan(t.Context(), client.ScanOptions{Prefix: []byte("q/"), Limit: 1})
+	require.NoError(t, err)
+	require.Len(t, page.Items, 1)
+	require.Equal(t, keys[0], string(page.Items[0].Key))
+	require.EqualValues(t, 1, deletedCount.Load())
+}

@@ -50,6 +50,8 @@ type orderedScan struct {
 	client     *Client
 	query      command.Query
 	isExtended bool
+	// allowsPlaceholders requires isExtended.
+	allowsPlaceholders bool
 	// From softDeadline on, a merge returns the part of the page that is complete.
 	softDeadline, deadline time.Time
 	deferred               *deferredWait
@@ -78,20 +80,32 @@ func (c *Client) readMergedPage(ctx context.Context, scan *scanState, deadline t
 	}
 	defer func() { <-c.mergedPageSlots }()
 	ordered := &orderedScan{
-		client: c, query: scan.query, isExtended: scan.isExtended, deferred: scan.deferred,
+		client: c, isExtended: scan.isExtended, allowsPlaceholders: scan.isExtended, deferred: scan.deferred,
 		softDeadline: time.Now().Add(time.Until(deadline) / 2), deadline: deadline,
 	}
-	page, err := ordered.readKeys(ctx, scan.sizer.limits)
+	err := ordered.advanceScan(ctx, scan)
+	// While transactions delete keys in order, the placeholders of absent keys would fill the following pages too.
+	if err != nil || !ordered.allowsPlaceholders || len(scan.items) > 0 || scan.shard == scan.endShard || time.Now().After(ordered.softDeadline) {
+		return err
+	}
+	ordered.allowsPlaceholders = false
+	return ordered.advanceScan(ctx, scan)
+}
+
+// advanceScan reads the items after the cursor of scan, and moves it.
+func (s *orderedScan) advanceScan(ctx context.Context, scan *scanState) error {
+	s.query, s.lastKey = scan.query, nil
+	page, err := s.readKeys(ctx, scan.sizer.limits)
 	if err != nil {
 		return err
 	}
-	hasReachedEnd, lastKey := scan.truncateAtEndKey(&page), ordered.lastKey
+	hasReachedEnd, lastKey := scan.truncateAtEndKey(&page), s.lastKey
 	if page.HasMore {
 		lastKey = page.Items[len(page.Items)-1].Key
 	} else if hasReachedEnd {
 		lastKey = nil
 	}
-	if page, err = ordered.resolvePlaceholders(ctx, page.Items, scan.sizer.limits); err != nil {
+	if page, err = s.resolvePlaceholders(ctx, page.Items, scan.sizer.limits); err != nil {
 		return err
 	}
 	if page.HasMore {
@@ -212,7 +226,7 @@ func (s *orderedScan) startReads(reads []groupRead, lastKey []byte, results chan
 			scope.Shards = read.Source.Shards
 		}
 		if s.isExtended {
-			scope.MaxSize, scope.AllowsPlaceholders = min(read.MaxSize, maxResponseLimits.Size), true
+			scope.MaxSize, scope.AllowsPlaceholders = min(read.MaxSize, maxResponseLimits.Size), s.allowsPlaceholders
 		} else if read.Source.Node == 0 {
 			query.Limit = min(query.Limit, command.MaxPageItemCount)
 		}

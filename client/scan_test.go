@@ -210,7 +210,7 @@ func TestGrowingPagesReturnEachKeyOnceAndTheirCursorsResume(t *testing.T) {
 			}
 			leaderOffset.Store(1 - leaderOffset.Load())
 			if len(remaining) > 0 {
-				options.Cursor, options.Limit = page.Cursor, 2 // One may be the placeholder of an absent key.
+				options.Cursor, options.Limit = page.Cursor, 1
 				resumed, err := connected.Scan(t.Context(), options)
 				require.NoError(t, err)
 				require.Equal(t, remaining[0], string(resumed.Items[0].Key))

@@ -23,6 +23,8 @@ type testShard struct {
 	entry        []byte
 	finishLoad   func(*transaction.Table)
 	needsPartner bool
+	// writtenKeys replace testKey in the attempts with their priorities.
+	writtenKeys map[transaction.Priority]string
 }
 
 func (s *testShard) GetEpoch() base.Epoch                           { return 1 }
@@ -81,6 +83,9 @@ func newTestShard(t *testing.T, priorities ...transaction.Priority) *testShard {
 // applyStep returns the result of takeVotes.
 func (s *testShard) applyStep(kind transaction.StepKind, priority transaction.Priority) []uint64 {
 	step := makeStep(kind, priority)
+	if key, found := s.writtenKeys[priority]; found && kind == transaction.StepPrepare {
+		step.Prepare.Part = command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: []byte(key), Delete: true}}})
+	}
 	s.ReceiveMessage(txtest.Peer, &txmessage.Message{Kind: txmessage.KindStep, Shard: 1, Step: step})
 	s.participant.Advance()
 	require.Equal(s.t, transaction.AppendStep(nil, &step), s.entry)

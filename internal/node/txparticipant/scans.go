@@ -10,7 +10,8 @@ import (
 
 // The lookup of a scan starts at once. Its page covers the keys up to its last item, or all remaining keys if it has no more. It is
 // valid unless one of those keys, present or not, had an intent with a sent vote at some time during the lookup. Such a key
-// becomes a placeholder if the query allows that. Otherwise the lookup is repeated under a hold of the covered range.
+// becomes a placeholder if the query allows that. Otherwise the lookup is repeated under a hold of the covered range, and under
+// one of the query's whole range if the first keys of its page have then moved beyond that hold.
 
 // maxHeldItemCount bounds a lookup under a hold, for which votes wait. A page with that many items before its first such key
 // ends there instead.
@@ -69,13 +70,19 @@ func (c *scope) listWrittenKeys(intents []*transaction.Intent) (keys [][]byte) {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
+// makeRangeScope returns the range that any page of query may cover.
+func makeRangeScope(query *command.Query) scope {
+	first, last := query.GetKeyBounds()
+	return scope{key: string(query.Key), first: string(first), last: string(last), isPrefix: true}
+}
+
 // makePageScope returns the range that page covers.
 func makePageScope(query *command.Query, page *command.Page) scope {
-	first, last := query.GetKeyBounds()
+	covered := makeRangeScope(query)
 	if page.HasMore {
-		last = page.Items[len(page.Items)-1].Key
+		covered.last = string(page.Items[len(page.Items)-1].Key)
 	}
-	return scope{key: string(query.Key), first: string(first), last: string(last), isPrefix: true}
+	return covered
 }
 
 func (s *Shard) finishScanLookup(read Read) (isValid bool) {
@@ -97,7 +104,7 @@ func (s *Shard) finishScanLookup(read Read) (isValid bool) {
 		page.Truncate(query.GetPageLimits())
 		return true
 	}
-	// After deletions, a page covers more than its hold. Another hold could end in the same way.
+	// After deletions, a page covers more than its hold. Another hold of only the page could end in the same way.
 	exceedsHold := h != nil && !h.containsKey(keys[0])
 	if count := countItemsBelow(page.Items, keys[0]); count >= maxHeldItemCount || exceedsHold && count > 0 {
 		page.Items, page.HasMore = page.Items[:count], true
@@ -108,7 +115,9 @@ func (s *Shard) finishScanLookup(read Read) (isValid bool) {
 		page.Truncate(query.GetPageLimits())
 		covered = makePageScope(query, page)
 	}
-	if h != nil && !exceedsHold { // The same hold keeps its increased timeout.
+	if exceedsHold {
+		covered = makeRangeScope(query)
+	} else if h != nil { // The same hold keeps its increased timeout.
 		covered = h.scope
 	}
 	s.delayRead(read, covered)

@@ -108,3 +108,26 @@ func TestLargePageEndsBeforeIntentOrIsHeldAtUsualSize(t *testing.T) {
 		}
 	}
 }
+
+// Each delete of the queue's head votes before the previous one ends, unless a hold withholds its vote.
+func TestScanOfQueueHeadEndsBesideDeletesInKeyOrder(t *testing.T) {
+	s, scan := newTestShard(t), newTestScan("", command.ScanScope{})
+	s.writtenKeys, scan.query.Limit = map[transaction.Priority]string{10: "a1", 20: "a2", 30: "a3"}, 1
+	require.Equal(t, []uint64{10}, s.applyStep(transaction.StepPrepare, 10))
+	require.True(t, s.AdmitRead(scan))
+	scan.page = makePage(true, "a1")
+	require.False(t, s.FinishLookup(scan))
+
+	require.Equal(t, []uint64{20}, s.applyStep(transaction.StepPrepare, 20), "the first hold has only the page")
+	s.applyStep(transaction.StepResolve, 10)
+	require.Equal(t, 1, scan.lookupCount)
+	scan.page = makePage(true, "a2")
+	require.False(t, s.FinishLookup(scan))
+
+	require.Empty(t, s.applyStep(transaction.StepPrepare, 30), "the second hold has the whole range")
+	s.applyStep(transaction.StepResolve, 20)
+	require.Equal(t, 2, scan.lookupCount)
+	scan.page = makePage(true, "a3")
+	require.True(t, s.FinishLookup(scan))
+	require.Equal(t, []uint64{30}, s.takeVotes())
+}
