@@ -317,11 +317,12 @@ func (b *Batch) recordHistory(handle *shardHandle, write *command.Write, version
 		kind = changeExpiration
 	}
 	handle.recordChange(change{epoch: b.epoch, hasUndo: hasUndo, key: write.Key, kind: kind, singleWrite: b.singleWrite})
+	replacesOwnPut := !hasUndo && stored.Exists() && replaced.Version == version
 	if !hasUndo && stored.Exists() {
 		b.keepIntermediateValue(handle, write.Key, replaced.Version, stored)
-		b.hasReplacedOwnPut = b.hasReplacedOwnPut || replaced.Version == version
+		b.hasReplacedOwnPut = b.hasReplacedOwnPut || replacesOwnPut
 	}
-	if !handle.isRecordingTransaction {
+	if !handle.isRecordingTransaction || replacesOwnPut {
 		handle.summary.lastUnrecordedVersion = max(handle.summary.lastUnrecordedVersion, version)
 	}
 	if !hasUndo {

@@ -50,7 +50,8 @@ func (b *Batch) classifySingleWrite() singleWriteKind {
 type epochSummary struct {
 	epoch          base.Epoch
 	hasTransaction bool
-	// lastUnrecordedVersion is the highest of a write that belongs to no recorded transaction.
+	// lastUnrecordedVersion is the highest of a write that belongs to no recorded transaction, or that replaces a put of its own. The
+	// intermediate value of such a key and version must be the last one, which a leader with a history of version.V5 may refer to.
 	lastUnrecordedVersion base.Version
 }
 

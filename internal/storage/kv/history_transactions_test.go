@@ -175,6 +175,49 @@ func TestHistoryOfVersion5MarksUnknownValues(t *testing.T) {
 	require.Positive(t, unknownCount)
 }
 
+// A replica that lags at the finalization applies entries of version.V5 under version.V6, and then the steps of a leader that did not.
+func TestReplicaThatLagsAtFinalizationStoresSameRemovedValues(t *testing.T) {
+	key, addition := []byte("key"), &command.Addition{Amount: 1, Max: 100}
+	var entries []raft.Entry
+	for index, writes := range [][]command.Write{
+		{{Key: []byte("counter"), Add: addition}},
+		{{Key: key, Value: bytes.Repeat([]byte("v"), maxRecordedValueSize+1)}, {Key: key, Value: []byte("5")}},
+		{{Key: key, Add: addition}},
+	} {
+		data := command.AppendCommand(nil, &command.Command{Writes: writes})
+		entries = append(entries, raft.Entry{Index: base.LogIndex(index + 1), Term: 1, Epoch: 1, Data: data})
+	}
+	leader, follower := buildVersionedStore(t, version.V5, entries), buildVersionedStore(t, version.V6, entries)
+	leader.RaiseVersion(version.V6)
+	log := startRemoval(t, entries, 1)
+	log.completeRemoval(leader)
+	log.applyTo(follower)
+	require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2))
+}
+
+// A replica that lacks a value fails, and continues from an image.
+func TestReplicasOfDifferentHistoryVersionsStoreNoDifferentRemovedValue(t *testing.T) {
+	comparedCount := 0
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		entries := drawCommandLog(random).entries[:2+random.IntN(12)]
+		versions := [...]version.Version{version.V5, version.V6}
+		leader, follower := buildVersionedStore(t, versions[seed%2], entries), buildVersionedStore(t, versions[1-seed%2], entries)
+		leader.RaiseVersion(version.V6)
+		follower.RaiseVersion(version.V6)
+		log := startRemoval(t, entries, 1)
+		log.completeRemoval(leader)
+		if _, err := log.tryApply(follower); err != nil {
+			require.ErrorIs(t, err, ErrCorrupt, "seed=%d", seed)
+			continue
+		}
+		require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2), "seed=%d", seed)
+		comparedCount++
+	}
+	t.Logf("comparedCount=%d", comparedCount)
+	require.Positive(t, comparedCount)
+}
+
 // A replica of version.V5 decodes the history in an image, and the pieces in a step of a removal.
 func TestVersion5WritesNoHistoryOfVersion6(t *testing.T) {
 	for seed := range uint64(20) {
