@@ -156,8 +156,8 @@ func GroupLogs(nodes []NodeResponse, shardCount int) ([][]lineage.ReplicaLog, er
 	return logsByShard, nil
 }
 
-// ErrSurvivorLost reports a node that stopped answering between the two phases of Paxos.
-var ErrSurvivorLost = errors.New("compare the replicas with the snapshots; nothing is promoted")
+// ErrSurvivorLost reports a node that stopped answering during a read of its history, in a promotion or after it.
+var ErrSurvivorLost = errors.New("read the history of the replicas")
 
 // RunRead is RunStep for a step that changes nothing and that every survivor must answer.
 func (c *Coordinator) RunRead(view *ClusterView, survivors []NodeResponse, request *failoverpb.Request) ([]NodeResponse, error) {

@@ -98,8 +98,11 @@ func PromoteSecondary(c *failover.Coordinator, options PromoteOptions) (*twinkvv
 		// A plan must not choose the logs of a node that is known to be down, because only that node could start those
 		// shards. So the export does not just continue at another replica: a new ballot chooses among the others.
 		report, err := attemptPromotion(c, options)
-		isRetryable := errors.Is(err, errBallotFailed) || errors.Is(err, failover.ErrSurvivorLost) && !errors.Is(err, ErrRemovalIncomplete)
-		if !isRetryable || attemptCount == maxPromotionAttemptCount {
+		isSurvivorLost := errors.Is(err, failover.ErrSurvivorLost) && !errors.Is(err, ErrRemovalIncomplete)
+		if isSurvivorLost {
+			err = fmt.Errorf("%w; nothing is promoted", err)
+		}
+		if isRetryable := isSurvivorLost || errors.Is(err, errBallotFailed); !isRetryable || attemptCount == maxPromotionAttemptCount {
 			return report, err
 		}
 	}

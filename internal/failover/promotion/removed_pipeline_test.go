@@ -255,6 +255,7 @@ func TestLostNodeEndsExportAfterOneTimeout(t *testing.T) {
 		site.nodes[1].latency, site.nodes[1].partLimit = time.Minute, maxNodeRequestCount
 		_, err := site.runExport(1, true)
 		require.ErrorIs(t, err, failover.ErrSurvivorLost)
+		require.NotContains(t, err.Error(), "nothing is promoted", "an export may follow the promotion")
 		require.False(t, site.isCommitted)
 		require.Equal(t, 2*time.Minute, time.Since(start))
 	})
