@@ -7,11 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -115,4 +119,53 @@ func TestPageOfOnlyDeletedPlaceholdersIsRepeatedWithoutThem(t *testing.T) {
 	require.Len(t, page.Items, 1)
 	require.Equal(t, keys[0], string(page.Items[0].Key))
 	require.EqualValues(t, 1, deletedCount.Load())
+}
+
+// A read waits for the slowest of many nodes, which on loaded machines takes 100 ms. Pages are sequential, as are a page's reads of one
+// shard, so the count is a lower bound of the round trips.
+func TestKnownIssueScanOfManyTagsNeedsTooManyRoundTrips(t *testing.T) {
+	const leaderCount, shardCount, tagCount, keyCount = 30, 20_000, 700, 200_000
+	const roundTripsPerSecond, targetKeysPerSecond = 10, 100_000
+	layouts := make([]topology.Layout, shardCount)
+	for shard := range layouts {
+		layouts[shard] = topology.Layout{base.NodeID(1 + shard%leaderCount), base.NodeID(1 + (shard+1)%leaderCount), leaderCount + 1, leaderCount + 2}
+	}
+	cluster := servertest.StartWithLayouts(t, leaderCount+2, layouts)
+	readCounts := make([]atomic.Int64, shardCount)
+	for _, node := range cluster.Nodes {
+		changed := *node.Topology.Load()
+		changed.ClusterVersion = version.Latest
+		node.Topology.Store(&changed)
+		node.Intercept(func(request *command.Request, execute func() *command.Response) *command.Response {
+			if request.Command == nil {
+				readCounts[request.Shard].Add(1)
+			}
+			return execute()
+		})
+	}
+	connected, storedCount := cluster.Connect(client.Options{}), 0
+	for index := range 2 * tagCount { // Half of the keys have the first tag.
+		transaction := &client.Transaction{}
+		for range keyCount / tagCount / 2 {
+			key := fmt.Appendf(nil, "s/{%d}/%032d", max(index-tagCount, 0), storedCount)
+			transaction.Writes, storedCount = append(transaction.Writes, client.Write{Key: key, Value: make([]byte, 256)}), storedCount+1
+		}
+		_, err := connected.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+	}
+	itemCount, roundTripCount := 0, int64(0)
+	for page, err := range connected.ScanPages(t.Context(), client.ScanOptions{Prefix: []byte("s/")}) {
+		require.NoError(t, err)
+		var maxReadCount, totalReadCount int64
+		for shard := range readCounts {
+			readCount := readCounts[shard].Swap(0)
+			maxReadCount, totalReadCount = max(maxReadCount, readCount), totalReadCount+readCount
+		}
+		t.Logf("itemCount=%d maxReadCount=%d totalReadCount=%d", len(page.Items), maxReadCount, totalReadCount)
+		itemCount, roundTripCount = itemCount+len(page.Items), roundTripCount+maxReadCount
+	}
+	require.Equal(t, storedCount, itemCount)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.LessOrEqual(t, roundTripCount, int64(roundTripsPerSecond*keyCount/targetKeysPerSecond))
+	})
 }

@@ -59,3 +59,30 @@ With 12 leaders behind a filter that drops their responses beyond 1 MB/s, dc4230
 A leader spends 2.3 us of CPU for each key of a large read, of which 61% is one system call for each value in the log. While it serves writes, a task of large pages is followed by a pause of 7 times its duration, up to 40 ms.
 By calculation, that allows 54,000 spread keys/s for each leader, and 135,000 keys/s in one tag. The duration includes the wait for a processor, so a starved node reads at most 256 KiB of spread keys in 40 ms.
 A larger share would cost the writes' p99, which these runs are too noisy to judge.
+
+## On 60 machines
+
+With 20,000 shards on 60 machines of four cores, in async at about 200,000 requests/s, `twinkv scan` beside 3,000 transfers/s returned 201,509 keys in 19.2 s: 10,500 keys/s. The keys had 700 tags, and 45% had the first one.
+Meanwhile the other requests had a median of 24 ms, a p99 of 140 to 450 ms and maxima of 1.1 to 2.6 s, some failed, and leaders moved. That run recorded no pages.
+
+`TestKnownIssueScanOfManyTagsNeedsTooManyRoundTrips` counts the reads of such a scan at 30 leaders, without faults or intents. Its two first runs had 5 and 6 pages:
+
+| Pages | Keys | Sequential reads of one shard | All reads |
+|---|---|---|---|
+| The first | 1,000 | 6 | 27,500 |
+| Two or three inside the large tag | 98,500 | 15 and 16 | 15 and 16 |
+| Two of the other tags | 79,700 and 19,600 | 5 each, with the estimate of their end | 20,800 and 20,300 |
+
+By reading the code, each of the three pages that visit all shards also waits twice for a node's window to grow from 32 to 667, and once for its placeholders, whose gets wait for transactions. That makes about 40 sequential steps.
+Outside the large tag, a step waits for the slowest of 30 leaders and their voters, so it takes the p99 of a request rather than its median. 19.2 s are 480 ms for each, and the target leaves 50 ms.
+A node that has lost its shards adds further steps, because the client finally reads those 128 at a time. The read pacer is not charged for empty shards, only for tasks of 64 KiB or more.
+
+No single cause dominates, so nothing was changed. Each of these would remove only a part, and none was built or measured:
+
+| Change | Steps saved, by count | Cost |
+|---|---|---|
+| A node starts with its whole window | 6 | It reads a large value in every shard before the merge has a bound |
+| A shard's limit rises to the node's at once, instead of by 8 | 3 to 5 | Shards with many keys return more that the merge drops |
+| Responses of 8 MiB inside a tag | 11 | Writes wait behind them on the connection, and the request limit changes |
+
+Together they would about halve the steps. The target needs shards that stream their keys through the whole scan, so that the number of waits does not depend on the pages. That needs state in the nodes, which [the design](ordered-scans.md) avoids.

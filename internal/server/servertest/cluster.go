@@ -28,7 +28,7 @@ import (
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
 
-// ShardCount is the number of shards. Each has the layout of nodes 1, 2, 3 and 4.
+// ShardCount is the number of shards from Start. Each has the layout of nodes 1, 2, 3 and 4.
 const ShardCount = 64
 
 // Interceptor answers a request in place of a node. execute returns the response of a leader, after
@@ -42,7 +42,7 @@ type Scope interface {
 	Cleanup(func())
 }
 
-// Cluster is four storage nodes.
+// Cluster is a set of storage nodes.
 type Cluster struct {
 	// Nodes is indexed by NodeID less one.
 	Nodes []*Node
@@ -56,7 +56,7 @@ type Cluster struct {
 	scope Scope
 	mutex sync.Mutex
 	store *kv.Store
-	index [ShardCount]base.LogIndex
+	index []base.LogIndex
 }
 
 // Node implements server.Backend.
@@ -75,23 +75,28 @@ type Node struct {
 	interceptor atomic.Pointer[Interceptor]
 }
 
-// Start returns a Cluster that ends with the test. Node 1 leads.
+// Start returns a Cluster of four nodes that ends with the test. Node 1 leads.
 func Start(t Scope) *Cluster {
+	return StartWithLayouts(t, topology.SlotCount, slices.Repeat([]topology.Layout{{1, 2, 3, 4}}, ShardCount))
+}
+
+// StartWithLayouts is Start with a shard for each of layouts. The last two of the nodeCount nodes are in the secondary site.
+func StartWithLayouts(t Scope, nodeCount base.NodeID, layouts []topology.Layout) *Cluster {
 	store, err := kv.Open(engine.NewOverlayEngine(nil, kv.ListEngineKinds()), kv.Options{})
 	require.NoError(t, err)
-	c := &Cluster{scope: t, store: store}
+	c := &Cluster{scope: t, store: store, index: make([]base.LogIndex, len(layouts))}
 	c.Leader.Store(1)
-	c.Status.Store(&twinkvv1.Status{Mode: "sync", StateId: 1, ShardCount: ShardCount})
+	c.Status.Store(&twinkvv1.Status{Mode: "sync", StateId: 1, ShardCount: uint32(len(layouts))})
 	batch := store.NewBatch()
-	for shard := range base.ShardID(ShardCount) {
+	for shard := range base.ShardID(len(layouts)) {
 		require.NoError(t, batch.CreateShard(shard, raft.ImageMeta{}))
 	}
 	require.NoError(t, batch.Commit())
-	initial := &topology.Topology{ClusterID: 7, Generation: 1, Version: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, 4}}, ShardCount)}
-	for id := base.NodeID(1); id <= topology.SlotCount; id++ {
+	initial := &topology.Topology{ClusterID: 7, Generation: 1, Version: 1, Layouts: layouts}
+	for id := base.NodeID(1); id <= nodeCount; id++ {
 		node := &Node{ID: id, cluster: c}
 		const anyPort = "127.0.0.1:0"
-		self := topology.Node{ID: id, Name: fmt.Sprint("node-", id), Role: topology.RoleStorage, Site: base.SiteID((id - 1) / 2),
+		self := topology.Node{ID: id, Name: fmt.Sprint("node-", id), Role: topology.RoleStorage, Site: base.SiteID(id / (nodeCount - 1)),
 			Addresses: topology.Addresses{Stream: anyPort, GRPC: anyPort, HTTP: anyPort}}
 		started, err := server.Start(server.Options{Self: self, Backend: node, Poller: pollertest.Start(t), Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
