@@ -138,6 +138,11 @@ func (r *replica) describeEntries(entries []raft.Entry) committedEntries {
 		committed.size += len(entries[i].Data)
 		committed.hasJobEntry = committed.hasJobEntry || isJobEntry(entries[i])
 		r.hasQueuedSteps = r.hasQueuedSteps || intents.HasSteps(entries[i])
+		if kv.NeedsHistory(entries[i]) {
+			r.lastRemovalIndex = entries[i].Index
+		} else if entries[i].Kind == raft.EntryNormal && command.IsPinningMarker(entries[i].Data) {
+			r.addQueuedMarker(entries[i])
+		}
 	}
 	return committed
 }

@@ -66,7 +66,7 @@ func (p *Partition) callAfterInstalls(done func()) {
 	p.callAfterApply(func() { p.flushStore(func() { p.callAfterInstalls(done) }) })
 }
 
-// listUnappliedEntries returns the entries that follow state, committed or not.
+// listUnappliedEntries returns the entries that follow state, committed or not. It may lack those in the apply queue.
 func (r *replica) listUnappliedEntries(state *kv.ShardState) []raft.Entry {
 	return r.group.GetEntries(max(state.Applied.Index+1, r.group.GetFirstIndex()), r.group.GetLastID().Index, math.MaxInt)
 }

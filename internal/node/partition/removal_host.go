@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/removaldriver"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -47,9 +48,17 @@ func (r *replica) resumeRemoval() {
 	p, leadership := r.partition, removalLeadership{r, r.leadership}
 	state, _ := p.store.GetShardState(r.shard)
 	unapplied := r.listUnappliedEntries(&state)
-	r.leadership.removal = p.removals.WatchShard(r.shard, leadership, r.group.GetLastID().Index, slices.ContainsFunc(unapplied, kv.NeedsHistory))
-	p.removals.WatchPins(r.shard, leadership, unapplied)
+	mayStartRemoval := r.lastRemovalIndex > state.Applied.Index || slices.ContainsFunc(unapplied, kv.NeedsHistory)
+	r.leadership.removal = p.removals.WatchShard(r.shard, leadership, r.group.GetLastID().Index, mayStartRemoval)
+	r.queuedMarkers = slices.DeleteFunc(r.queuedMarkers, func(marker raft.Entry) bool { return marker.Index <= state.Applied.Index })
+	p.removals.WatchPins(r.shard, leadership, slices.Concat(r.queuedMarkers, unapplied))
 	p.heldUndos.watchLeadership(leadership, unapplied)
+}
+
+// addQueuedMarker copies marker, whose data may alias a large buffer.
+func (r *replica) addQueuedMarker(marker raft.Entry) {
+	marker.Data = slices.Clone(marker.Data)
+	r.queuedMarkers = append(r.queuedMarkers, marker)
 }
 
 // observeRemovalEntries follows the entries that a locked leader has passed to the apply queue.

@@ -39,8 +39,12 @@ type replica struct {
 	unappliedSteps []stepRun
 	// lastJobIndex is that of the last job command that has entered the apply queue.
 	lastJobIndex base.LogIndex
-	installState jobdriver.InstallState
-	shard        base.ShardID
+	// lastRemovalIndex is that of the last entry with kv.NeedsHistory that has entered the apply queue.
+	lastRemovalIndex base.LogIndex
+	// queuedMarkers are the pinning markers that have entered the apply queue, one for each promotion.
+	queuedMarkers []raft.Entry
+	installState  jobdriver.InstallState
+	shard         base.ShardID
 	// attemptCount sets the backoff between campaigns. It is zero while none is scheduled.
 	attemptCount uint8
 	// isDirty, hasSlowRetry and isWatched say whether the replica is on that list.

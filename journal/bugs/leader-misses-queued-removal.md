@@ -1,0 +1,11 @@
+# A new leader missed a removal whose start was in its apply queue
+
+- **Found by** a model-labelled test of the real programs, which killed or paused nodes right after a consistent promotion.
+- **Symptom.** A third of the shards refused every request until their leader was restarted, while the status counted them as serving. In that run and in one other, two transfers kept
+  their credit without their debit, although the report said `whole`.
+- **Cause.** A new leader looked for a removal in the applied state and in its log in memory. An entry leaves that log once it is queued and every member has it, so a node that
+  replayed a long log found the start in neither. Its shard was then not locked, and nobody planned the steps. It also answered the homes of transfers from the state before the removal.
+  That probably let them forget decisions whose intents the removal restored later, which were then aborted. This last step was not reproduced by itself.
+- **Fix.** A replica remembers the last such entry that it has queued, as it already did for jobs and transactions.
+- **Elsewhere.** The same leader missed the marker that pins expired request IDs, and so never released them.
+- **Test.** `TestLeaderResumesRemovalWhoseStartIsQueued`.
