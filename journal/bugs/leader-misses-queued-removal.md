@@ -4,8 +4,8 @@
 - **Symptom.** A third of the shards refused every request until their leader was restarted, while the status counted them as serving. In that run and in one other, two transfers kept
   their credit without their debit, although the report said `whole`.
 - **Cause.** A new leader looked for a removal in the applied state and in its log in memory. An entry leaves that log once it is queued and every member has it, so a node that
-  replayed a long log found the start in neither. Its shard was then not locked, and nobody planned the steps. It also answered the homes of transfers from the state before the removal.
-  That probably let them forget decisions whose intents the removal restored later, which were then aborted. This last step was not reproduced by itself.
+  replayed a long log found the start in neither. Its shard was then not locked, and nobody planned the steps. As a home, it also loaded its decisions from the state before the removal, which lacks those
+  that the removal restores. It then answers a query for a restored intent with an abort. That explains the partial transfers, but was found by reading and not reproduced by itself.
 - **Fix.** A replica remembers the last such entry that it has queued, as it already did for jobs and transactions.
 - **Elsewhere.** The same leader missed the marker that pins expired request IDs, and so never released them.
 - **Test.** `TestLeaderResumesRemovalWhoseStartIsQueued`.

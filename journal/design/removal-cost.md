@@ -72,6 +72,10 @@ The fence has just waited that long for the same site, so the promotion first pr
 answers with a current disk, and none knows of a switchover. The fence must also have no evidence from the operator, which a late primary node [could refute](../bugs/short-probe-misses-refutation.md).
 Otherwise a primary node may be a witness, or the only evidence of a conflicting promotion, and the whole probe follows.
 
+With a paused primary site of twelve real nodes and a fence without evidence, the probe took 0.25 s, and all phases until the start of the generation 0.76 s. For the run on 30 machines
+that would give 2.8 s for the fence and 2.9 s for the promotion, before any shard has removed its writes. So 6 s until the first write is not shown, and a fence with evidence misses it.
+The fence's own 2 s are the only wait for a slow primary node. The survey's 1.4 s there were not examined. It reads the removed keys of every shard, which took 0.28 s for an eighth as many here.
+
 ## Result
 
 `BenchmarkBusyCluster`: four promoted nodes, 1,000 shards, 6 million request IDs, and 265,000 writes after the snapshot. The data was in memory, and the nodes shared 12 cores on a

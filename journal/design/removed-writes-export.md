@@ -13,7 +13,7 @@ After a consistent promotion on 30 machines with 20,000 shards, `dr promote` exp
 
 ## Design
 
-Sixteen workers each take a batch of about 2 MiB, read it from one node, encode it, and append it after the previous batch. The lines of a shard therefore stay consecutive, and are the same bytes as before. Only the order of the shards differs.
+Each worker takes a batch of about 2 MiB, reads it from one node, encodes it, and appends it, after the previous batch if it continues a shard. The lines of a shard therefore stay consecutive, and are the same bytes as before. Only the order of the shards differs.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -57,3 +57,30 @@ Neither that size nor a round trip was measured here.
 
 One run had 3,000 writes/s beside an export of 0.59 GB from four nodes, with all processes on the same overloaded cores. The export took 6.6 s instead of 2.2 s, and write p99 was 18.8 ms instead of 9.4 and 11.6 ms.
 That is about 17 MiB/s for each node, half of the lowest budget. Whether the load of the machine or an uneven spread of the replicas caused that was not examined.
+
+## Thirty busy nodes
+
+On 30 promoted machines beside 224,000 requests/s, 4.26 GB from 20,000 small shards took 41.9 s. The disk of the command's machine shows that the first 12 s were the wait for the last removal.
+The other 30 s gave about 145 MB/s, while that machine had three idle cores and the nodes' lowest budgets add up to 1 GB/s.
+
+So the export waited for responses. A node reads a batch with yields, and then delays the response by its budget, 60 to 90 ms. Sixteen workers used half of the nodes at a time, and none could
+continue before all earlier batches had arrived. Some nodes lost half of their time to their hosts.
+
+`TestExportOfSmallShardsUsesAllNodesAndPassesSlowOnes` models 2.8 GB of responses from 30 nodes, in simulated time. A response takes 150 ms, and encoding is free. These latencies are assumed.
+
+| Change | Equal nodes | Three nodes four times slower |
+|---|---|---|
+| None | 12.8 s | 31.1 s |
+| Only two workers for each node, up to 64 | 3.6 s | 14.4 s |
+| Only appending a new shard as soon as it arrives | 12.9 s | 17.0 s |
+| Only preferring the replica with the fewest unanswered requests | 12.8 s | 31.1 s |
+| The first two | 3.6 s | 9.6 s |
+| **All three** | 3.6 s | 4.2 s |
+
+The budget of each node is unchanged, and the export still starts after the last removal.
+
+Twelve real nodes on six cores, with 0.55 GB on tmpfs and tests running beside them, showed no gain: 11.7, 13.7 and 10.2 s before, and 12.0, 8.8 and 11.6 s after. The processors were the limit there,
+and each run had two probes of the silent site. The command's memory rose from 353 to 372 MiB to 478 to 527 MiB, with 24 workers. The change has not run on 30 machines.
+
+What stands in the way of 250 MB/s for the whole phase: 4.26 GB would have 17 s, of which the removals take 12. Exporting finished shards earlier would compete with them and with the first writes.
+Each check for the end of the removals also probes the silent site for 2.25 s. The command needs about 8 s of CPU time for each GB.
