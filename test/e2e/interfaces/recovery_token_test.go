@@ -89,7 +89,8 @@ func TestRecoveryTokenAcrossPromotion(t *testing.T) {
 
 	for _, d := range drivers {
 		result, err := d.WriteKey(f.Context, newInsert("new-"+d.name, 0))
-		if err != nil { // The connection may have delayed the call since before the promotion. The refusal ends it.
+		// A gRPC or HTTP connection may have delayed the call since before the promotion. The refusal ends that connection.
+		if err != nil && d.name != "go" && d.name != "cli" {
 			requireError(t, err, client.CodeUnavailable)
 			require.ErrorContains(t, err, "before a promotion", d.name)
 			result, err = d.WriteKey(f.Context, newInsert("new-"+d.name, 0))

@@ -55,10 +55,16 @@ func TestRemovedLeaderLosesItsVoters(t *testing.T) {
 }
 
 // Two removed voters hear no controller, and echo each other. The former leader therefore appends after the barrier, and
-// its entry reaches the former learner. A consistent promotion must not retain it.
+// its entry reaches the former learner. A consistent promotion must not retain it. From version.V6 on, the serving lease
+// prevents that append.
 func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 	t.Parallel()
-	versions := version.Range{Min: version.V4, Max: version.V5} // From version.V6 on, the serving lease prevents that append.
+	for name, maxVersion := range map[string]version.Version{"version 5": version.V5, "version 6": version.V6} {
+		t.Run(name, func(t *testing.T) { checkAppendOfRemovedLeader(t, version.Range{Min: version.V4, Max: maxVersion}) })
+	}
+}
+
+func checkAppendOfRemovedLeader(t *testing.T, versions version.Range) {
 	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 1, Versions: versions}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.HasChangedNodes = true
@@ -91,8 +97,13 @@ func TestAppendOfRemovedLeaderAfterBarrierIsNotRetained(t *testing.T) {
 		c.RunFor(300 * time.Millisecond)
 		late := c.StartAttempt(leader, c.NewPut(0, 0), nil)
 		c.RunFor(time.Second)
-		require.NotZero(t, late.Entry)
-		require.True(t, learner.HoldsEntry(0, late.Entry))
+		if versions.Max >= version.V6 {
+			require.Equal(t, command.CodeNotServing, late.Response.Code)
+			require.Zero(t, late.Entry)
+		} else {
+			require.NotZero(t, late.Entry)
+			require.True(t, learner.HoldsEntry(0, late.Entry))
+		}
 
 		u.FencePrimary()
 		c.Network.Filter = nil
