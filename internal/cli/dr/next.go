@@ -56,10 +56,10 @@ func listStepsAfterFence(command *cobra.Command) []nextStep {
 
 func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
 	if report.MultiTagTransactions == verdict.TransactionsPossiblyPartial && !command.Flags().Changed("confirm-data-loss") {
-		return []nextStep{{
+		return append(listDiskConfirmation(command, report), nextStep{
 			"only if no missing node can return, keep every surviving write, and hold client writes until the audit of partial transactions",
 			formatWithoutDryRun(command, "--consistent=false", "--hold-writes", "--confirm-data-loss", report.ClusterName),
-		}}
+		})
 	}
 	steps := listPromotionModes(command, report)
 	if len(report.Refusals) > 0 {
@@ -68,8 +68,20 @@ func listPromotionChoices(command *cobra.Command, report *twinkvv1.PromotionRepo
 				"only if no missing node or disk can return, " + step.description, step.commandLine + " --confirm-data-loss " + quoteWord(report.ClusterName),
 			}
 		}
+		return append(listDiskConfirmation(command, report), steps...)
 	}
 	return steps
+}
+
+// listDiskConfirmation returns the dry run that may avoid --confirm-data-loss, or nil if report has no disk to confirm.
+func listDiskConfirmation(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {
+	if len(report.RestartedNodes) == 0 || command.Flags().Changed("confirm-disks-intact") {
+		return nil
+	}
+	return []nextStep{{
+		"only if no disk of a restarted node was restored from a copy or replaced by one, repeat the dry run with that statement",
+		formatWithoutDryRun(command, "--dry-run", "--confirm-disks-intact"),
+	}}
 }
 
 func listPromotionModes(command *cobra.Command, report *twinkvv1.PromotionReport) []nextStep {

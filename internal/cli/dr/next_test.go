@@ -71,6 +71,18 @@ func TestDryRunWithRefusalAddsConfirmationToEachStep(t *testing.T) {
 	}
 }
 
+func TestDryRunOffersDiskConfirmationBeforeDataLoss(t *testing.T) {
+	for _, report := range []*twinkvv1.PromotionReport{
+		{RestartedNodes: []string{"west-1"}, MultiTagTransactions: verdict.TransactionsPossiblyPartial},
+		{RestartedNodes: []string{"west-1"}, Refusals: []string{"the feed"}},
+	} {
+		steps := listPromotionChoices(parseCommand(t, "dr", "promote", "--dry-run"), report)
+		require.Len(t, steps, 2)
+		require.Equal(t, []string{"dr", "promote", "--dry-run", "--confirm-disks-intact"}, listStepArguments(t, steps[0]))
+		require.Len(t, listPromotionChoices(parseCommand(t, "dr", "promote", "--dry-run", "--confirm-disks-intact"), report), 1)
+	}
+}
+
 // A primary site that restarts without the secondary site has a stale status too.
 func TestCoverageOffersFenceOnlyIfTargetHasReplica(t *testing.T) {
 	for coveredCount, expectedCommand := range map[int]string{0: "status", 1: "dr fence --confirm-primary-fenced dev --no-evidence"} {

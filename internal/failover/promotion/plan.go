@@ -63,11 +63,11 @@ func buildPlan(
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.ListMissing(site, survivors)
 	if report.Refusals, err = options.collectRefusals(checkFeedCoverage(view, survivors, assessment, report, options)); err != nil {
-		return nil, err
+		return nil, options.adviseDiskConfirmation(err, report)
 	}
 	planner := consistencyPlanner{coordinator: c, view: view, survivors: survivors, assessment: assessment, report: report, options: options}
 	if err := planner.planConsistency(choices); err != nil {
-		return nil, err
+		return nil, options.adviseDiskConfirmation(err, report)
 	}
 	plan := &failoverpb.Plan{Choices: failoverpb.AddChoices(&failoverpb.Choices{}, choices), Report: report, RetainedSnapshots: assessment.FindRetainedSnapshots()}
 	for _, node := range survivors {

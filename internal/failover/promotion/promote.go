@@ -158,6 +158,16 @@ func attemptPromotion(c *failover.Coordinator, options PromoteOptions) (*twinkvv
 	return plan.Report, nil
 }
 
+// adviseDiskConfirmation names ConfirmDisksIntact in a refusal that the unverified disks of report may have caused.
+func (o PromoteOptions) adviseDiskConfirmation(refusal error, report *twinkvv1.PromotionReport) error {
+	dependsOnDisks := errors.Is(refusal, ErrPartialTransactions) || errors.Is(refusal, ErrFeedChangesMissing) || errors.Is(refusal, proof.ErrInconsistent)
+	if !dependsOnDisks || o.ConfirmDisksIntact || len(report.RestartedNodes) == 0 {
+		return refusal
+	}
+	return fmt.Errorf("%w\nThe disks of the restarted nodes %s are unverified. If none was restored from a copy or replaced by one, "+
+		"first repeat the command with --confirm-disks-intact", refusal, strings.Join(report.RestartedNodes, ", "))
+}
+
 // resumePromotion completes the last promotion if a running node has yet to start its plan, or if its export is missing and
 // the other site has not rejoined. Otherwise the operator may intend another promotion, so it returns refusal.
 func resumePromotion(c *failover.Coordinator, view *failover.ClusterView, options PromoteOptions, refusal error) (*twinkvv1.PromotionReport, error) {

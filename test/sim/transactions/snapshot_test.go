@@ -163,6 +163,28 @@ func TestPromotionWithoutFlagsConservesMoney(t *testing.T) {
 	})
 }
 
+func TestRefusalAfterRestartOfAllSurvivorsNamesDiskConfirmation(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		f.requireApplied(f.startTransfer(f.other, f.third, 30))
+		f.DestroySite(simtest.East)
+		for _, p := range f.GetSite(simtest.West) {
+			p.Kill()
+		}
+		f.RunFor(3 * time.Second)
+		sim.MakeGroupStart(f.GetSite(simtest.West))()
+		f.RunFor(time.Second)
+		_, err := promotion.FencePrimary(f.NewCoordinator(nil), f.MakeClientEvidence())
+		require.NoError(t, err)
+		_, err = promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
+		require.ErrorIs(t, err, promotion.ErrPartialTransactions)
+		require.ErrorContains(t, err, "first repeat the command with --confirm-disks-intact")
+		report := f.promoteSecondary(promotion.PromoteOptions{ConfirmDisksIntact: true}, verdict.TransactionsWhole)
+		require.Equal(t, verdict.NoDataLoss, report.Verdict)
+		f.requireBalances(100, 70, 130)
+		f.rejoinLostSite()
+	})
+}
+
 func TestPlainPromotionNeedsConfirmationAndAuditListsItsPartialTransfer(t *testing.T) {
 	runSchedule(t, func(f *fixture) {
 		f.loseCreditOfTransfer()
