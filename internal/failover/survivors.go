@@ -109,11 +109,9 @@ func (v *ClusterView) IsDiskProven(node NodeResponse) bool {
 }
 
 // HasWitness reports whether a node has answered that would have seen copies of the secondary site's disks run on other hosts: one
-// that has not been stopped since it served, or one of the primary site with a verified disk. The watermark of a host shows no such copy.
+// of either site that has not been stopped since it served. The watermark of a host shows no such copy.
 func (v *ClusterView) HasWitness() bool {
-	return slices.ContainsFunc(v.ListIntact(0, 1), func(node NodeResponse) bool {
-		return node.State.Uninterrupted || node.Site == v.PrimarySite && node.State.DiskCurrent
-	})
+	return slices.ContainsFunc(v.ListIntact(0, 1), func(node NodeResponse) bool { return node.State.Uninterrupted })
 }
 
 // FindNewestSet returns the secondary node set with the highest version that nodes know, or nil.

@@ -23,7 +23,7 @@ The original then finds the copy's sequence, and counts as rolled back. The arbi
 
 Such a copy leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors are the same as after a plain stop, so that stop must not give `no-data-loss` either.
 
-**Fix.** The fence records whether every node that answers has been stopped for over 2 s since it last served, and none is a primary node with a verified disk. The disks then count as those of rebooted nodes, unless one node
+**Fix.** The fence records whether every node that answers has been stopped for over 2 s since it last served. The disks then count as those of rebooted nodes, unless one node
 ran until after the stop time. The watermark keeps the time until which its node has run without such a stop.
 
 | Rejected option | Reason |
@@ -31,10 +31,14 @@ ran until after the stop time. The watermark keeps the time until which its node
 | Trust the disks if the stop time is within their leases | The simulator moves a site, writes and loses both sites within one lease |
 | Count a restart of any duration | A crash of all processes then cost the verdict and the consistent promotion, which four tests require |
 | Distrust each restarted node | One running node witnesses all copies, so that would only cost verdicts |
+| Trust a primary node with a verified disk, as the first fix did | It may have been stopped throughout the move. A model-run independent test got `no-data-loss` that way, with 64 of 64 sync writes absent |
+| Trust a host that has not rebooted | Its watermark shows only the copies that ran on that host |
 | The copy marks its original | It cannot reach that directory |
 
-**What remains.** The only running survivor was cut off from both the primary site and the copies. It then counts as a witness, but has seen nothing.
+**What remains.** The only running survivor was cut off from both the primary site and the copies. It then counts as a witness, but has seen nothing (`TestKnownIssueIsolatedNodeCountsAsWitnessOfCopies`).
+A node that loses all contact cannot tell a partition from the loss of its peers. No fix was tried.
 
-**Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
+**Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories`, `TestStoppedPrimaryNodeIsNoWitnessOfCopies` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
 
-**Cost.** After such a stop of all secondary nodes before the fence, `no-data-loss` needs an earlier stop time or `--confirm-disks-intact`.
+**Cost.** After such a stop of all secondary nodes before the fence, `no-data-loss` needs a node that outlasted the stop time, or `--confirm-disks-intact`.
+After a multi-tag transaction, a plain `dr promote` then refuses. It advised only `--confirm-data-loss`, and now names the other flag first (`TestRefusalAfterRestartOfAllSurvivorsNamesDiskConfirmation`).
