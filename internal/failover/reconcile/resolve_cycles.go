@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -30,9 +31,7 @@ func (l *WorkList) checkMergedCycles(rewinds rewindSequence, members map[*droppe
 		writersByHash := map[uint64]deferredWriter{}
 		err := l.visitWrites(slices.Concat(segments[index+1:]...), func(item *WorkItem, write *command.ExportedWrite, isCommutative bool) error {
 			member := rewind.membersByShard[topology.ComputeShard(write.Key, l.shardCount)]
-			// A transaction that was dropped twice has the versions of its first generation, which say nothing about its position.
-			isComparable := item.ID.Generation == item.Generation && item.Generation == members[rewind][0].Generation && write.Version != 0
-			if member == nil || !member.isMerged || !isComparable || write.Version >= member.version {
+			if member == nil || !member.isMerged || item.Generation != members[rewind][0].Generation || !precedesMember(item, write, member) {
 				return nil
 			}
 			hash := xxhash.Sum64(write.Key)
@@ -54,6 +53,19 @@ func (l *WorkList) checkMergedCycles(rewinds rewindSequence, members map[*droppe
 		}
 	}
 	return nil
+}
+
+// precedesMember reports whether the shard of member is known to have applied write before member. item has write, and the
+// generation of member.
+func precedesMember(item *WorkItem, write *command.ExportedWrite, member *rewindMember) bool {
+	// What `apply` has returned keeps the versions of its first generation, which say nothing about its position. After a
+	// removal, its ID does not show that.
+	isComparable := item.ID.Generation == item.Generation && write.Version != 0 &&
+		write.Version/base.VersionsPerGeneration == member.version/base.VersionsPerGeneration
+	if item.ID.Sequence == 0 {
+		return isComparable && item.Version < member.version
+	}
+	return isComparable && write.Version < member.version
 }
 
 // visitWrites omits conditions, which a resolution ignores, and the resolved elements of items.

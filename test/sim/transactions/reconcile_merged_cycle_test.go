@@ -68,3 +68,32 @@ func (d *disaster) discardRefusedConflict() {
 	require.ErrorContains(d.t, err, fmt.Sprintf("ID=%s:", multiTag.GetID()))
 	require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, d.resolveItems(command.ReapplyDiscard, multiTag))
 }
+
+// A removal gives what `apply` has returned an ID and a position of its own generation, but the writes keep their first versions.
+func TestRemovedReapplicationHasNoMergedCycle(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		getKey := func(shard base.ShardID) []byte { return append([]byte(revertedPrefix), d.makeKey(shard, "limit")...) }
+		makePut := func(shard base.ShardID, value string) command.Write {
+			return command.Write{Key: getKey(shard), Value: []byte(value)}
+		}
+		var expected map[string]string
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			target := d.createRevertTarget()
+			for _, shard := range []base.ShardID{0, 1, 3} {
+				d.commitWrites(makePut(shard, "faulty"))
+			}
+			d.waitForRewind(d.decideRewind(revertedPrefix, target, getKey))
+			d.commitWrites(makePut(0, "paid"))
+			d.commitWrites(makePut(1, "paid"), makePut(3, "paid"))
+			expected = d.readAllValues()
+		})
+		d.rejoinOldSite()
+		removeSlowTransactions(d, promotion.PromoteOptions{}, func() { require.Empty(t, d.applyExports()) })
+		d.Network.Filter = nil
+		d.commitWrites(d.makeNote(0, "unrelated", "1"))
+		require.NotEmpty(t, d.applyExports())
+
+		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		require.Subset(t, d.readAllValues(), expected)
+	})
+}
