@@ -111,9 +111,10 @@ func (r repairReplica) StartCatchUp()                   { r.RequestCatchUp() }
 func (r repairReplica) IsReceivingImage() bool          { return r.partition.catchUp.IsReceivingImage(r.shard) }
 
 func (r repairReplica) GetStatus() repair.ReplicaStatus {
+	_, appliedIndex := r.partition.store.GetRemovalState(r.shard)
 	return repair.ReplicaStatus{
 		IsRemoved: r.isRemoved, IsLeader: r.leadership != nil, IsInstalling: r.isInstalling, IsCopying: r.isCopying(),
-		HasConflict: r.hasConflict,
+		HasConflict: r.hasConflict, HasQueuedRemoval: r.lastRemovalIndex > appliedIndex,
 	}
 }
 

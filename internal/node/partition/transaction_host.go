@@ -321,7 +321,8 @@ func (t *transactionLeadership) LoadTable(done func(*transaction.Table)) bool {
 	var table *transaction.Table
 	queuedIndex := r.group.GetAppliedMeta().Index
 	r.getApplyQueue().addBarrier(func() error {
-		if _, appliedIndex := p.store.GetTransactionSummary(r.shard); appliedIndex >= queuedIndex {
+		// A running removal has yet to restore the decisions, without which the home would abort committed attempts.
+		if removal, appliedIndex := p.store.GetRemovalState(r.shard); appliedIndex >= queuedIndex && !removal.IsRunning() {
 			table, _ = p.store.LoadTransactions(r.shard) // The store reports damage to package repair.
 		}
 		return nil

@@ -55,4 +55,7 @@ type ReplicaStatus struct {
 	IsInstalling, IsCopying bool
 	// HasConflict is set if the replica preserves a committed entry that its leader lacks.
 	HasConflict bool
+	// HasQueuedRemoval is set if an entry with kv.NeedsHistory is in the apply queue. A worker may apply it at any time, so the
+	// caller must read the state of the removal afterwards.
+	HasQueuedRemoval bool
 }

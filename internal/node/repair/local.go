@@ -105,8 +105,9 @@ func (d *Damage) canFinishLocally(found kv.AuxiliaryDamage) bool {
 // canDropAuxiliaryRecords is false while a consistent promotion's removal needs the history, or the replica preserves
 // entries that its leader lacks.
 func (d *Damage) canDropAuxiliaryRecords() bool {
+	status := d.replica.GetStatus()
 	removals, _ := d.manager.store.GetRemovalState(d.shard)
-	return !removals.IsRunning() && !d.replica.GetStatus().HasConflict &&
+	return !removals.IsRunning() && !status.HasQueuedRemoval && !status.HasConflict &&
 		!slices.ContainsFunc(d.group.GetUnappliedEntries(d.group.GetLastID().Index), kv.NeedsHistory)
 }
 

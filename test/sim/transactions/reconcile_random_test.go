@@ -137,6 +137,13 @@ func (r *paymentRun) loseSiteWithOpenIntents(options promotion.PromoteOptions) {
 	r.promoteAndExport(options)
 }
 
+// loseSiteWithQueuedEntries is loseSite, after which new leaders have the first entries of the generation in their apply queues.
+func (r *paymentRun) loseSiteWithQueuedEntries(options promotion.PromoteOptions) {
+	hasEnded := r.scheduleElectionWithQueuedEntries(base.ShardID(r.Random.IntN(r.Options.ShardCount)), r.DrawDuration(0, time.Second))
+	r.loseSite(options)
+	r.WaitUntil("the election", time.Minute, hasEnded)
+}
+
 // applyWithFaults interrupts the first runs, restarts nodes, and sends payments during the runs unless writes are held.
 func (r *paymentRun) applyWithFaults(areWritesHeld bool) *reconcile.ApplySummary {
 	for runIndex := 0; ; runIndex++ {
@@ -301,6 +308,10 @@ func TestRandomPaymentsReturnOnce(t *testing.T) { runRandomDrills(t, (*paymentRu
 
 func TestRandomPaymentsBesideOpenIntentsReturnOnce(t *testing.T) {
 	runRandomDrills(t, (*paymentRun).loseSiteWithOpenIntents)
+}
+
+func TestRandomPaymentsAfterQueuedRemovalReturnOnce(t *testing.T) {
+	runRandomDrills(t, (*paymentRun).loseSiteWithQueuedEntries)
 }
 
 func runRandomDrills(t *testing.T, loseSite func(*paymentRun, promotion.PromoteOptions)) {
