@@ -94,6 +94,37 @@ Two more runs on the loaded machine then had 823 and 738 MiB, a sync p99 of 26 a
 
 The peak in sync, in alternating runs there, was 53,600, 42,800 and 47,700 operations/s before these changes, and 50,900, 49,200 and 50,800 with all but the last two.
 
+## The final build on a quiet machine
+
+`bench/catch-up.py --sync-seconds 15 --cut-seconds 30 --timeout-seconds 35` ran on tmpfs, with four clusters side by side on 32 cores, and builds without the compiler's profile. Three rounds alternated with dc4230ee, which ran twice in each.
+The *variant* is cfd7cef1 without the longer rounds and without the collections at the ends of checkpoints. The first round of dc4230ee is in parentheses: the host withheld 17 s from it, and at most 3 s from the others.
+
+| 30,000 operations/s | dc4230ee | cfd7cef1 | Variant |
+|---|---|---|---|
+| p99 in sync, ms | (76; 66) 22; 23; 21; 20 | 22; 20; 20 | 23; 18; 21 |
+| Ratio in async | (0.84; 2.67) 0.87; 0.95; 0.85; 1.05 | 0.94; 0.97; 0.83 | 0.69; 0.79; 0.75 |
+| Ratio in catch-up | (1.75; 1.63) 1.63; 1.24; 1.34; 1.57 | 2.29; 2.38; 1.38 | 1.62; 1.43; 1.31 |
+| In its worst 10 s | (2.43; 1.81) 3.41; 1.35; 1.40; 1.91 | 2.42; 2.89; 1.87 | 1.71; 2.27; 1.36 |
+| Cores of a primary node in async | (0.92; 0.92) 0.94; 0.93; 0.92; 0.92 | 0.83; 0.85; 0.81 | 0.94; 0.92; 0.92 |
+| Time to sync, s | (29; 26) 26; 14; 14; 23 | 20; 32; 24 | 21; 27; 17 |
+| Percent of the writes in sync | (26; 27) 27; 31; 32; 27 | 29; 25; 27 | 28; 27; 30 |
+| Failed operations | (10,029; 0) None | None | None |
+
+| 48,000 operations/s | dc4230ee | cfd7cef1 | Variant |
+|---|---|---|---|
+| p99 in sync, ms | (150; 137) 51; 53; 65; 63 | 50; 45; 54 | 55; 50; 38 |
+| Ratio in async | (16.5; 21.4) 1.53; 2.01; 1.09; 1.46 | 1.52; 1.29; 1.22 | 1.30; 1.30; 1.25 |
+| Ratio in catch-up | (7.88; 5.79) 2.46; 2.59; 1.33; 1.18 | 5.36; 5.23; 5.01 | 3.91; 3.21; 5.73 |
+| In its worst 10 s | (14.0; 10.7) 3.19; 3.89; 2.49; 1.64 | 27.3; 7.94; 6.96 | 11.5; 12.4; 9.97 |
+| p99 in catch-up, ms | (1,180; 792) 126; 137; 86; 74 | 270; 237; 269 | 214; 160; 218 |
+| Cores of a primary node in async | (0.98; 0.96) 0.95; 0.94; 0.96; 0.96 | 0.93; 0.88; 0.86 | 0.96; 0.95; 0.95 |
+| Time to sync, s | Over 35, and 33 in the last run | Over 35 | Over 35, and 30 in the last run |
+| Percent of the writes in sync | (21; 21) 19; 19; 19; 25 | 19; 19; 19 | 19; 19; 26 |
+| Failed operations | (444,573; 366,388) None | 42,574; 0; 0 | None |
+
+**The two changes save a tenth of a core in async, and raise the p99 of the catch-up in all six pairs.** These runs do not tell which of them does that.
+At 48,000 operations/s the variant is worse than the quiet runs of dc4230ee too, so a further change of version 6 has raised that p99.
+
 ## What stands in the way
 
 - **At 80% of the peak the core is full.** Sync takes 0.92 to 0.95 of it. Longer rounds return 10 points of socket work, and the archive, the merges, the third voter and the backlog take them again.

@@ -1,5 +1,69 @@
 # What the fixes of cluster version 6 cost
 
+Each series ran three times, alternately with dc4230ee, on an otherwise idle machine with 32 AMD EPYC cores and one disk. Values are in the order of the runs.
+
+## CPU time and peaks
+
+Both builds used their `bench/cpu.pgo`. That profile dates from 434c7867, so it lacks the functions of version 6. The peaks used `DURATION=10s WARMUP=4s`. No write failed, and all were acknowledged in sync.
+The host withheld 74 s of processor time from the first round of dc4230ee, and at most 10 s from the others.
+
+| Run | Figure | dc4230ee | e3ee3fe7 |
+|---|---|---|---|
+| `bench/run.sh --rate 60000 --connections 2000 --duration 16s --warmup 6s` | Server CPU for a write, µs | 213, 186, 186 | 184, 200, 186 |
+| | Write p50, ms | 11.7, 8.1, 8.3 | 7.9, 8.7, 7.6 |
+| | Write p99, ms | 37.0, 14.8, 21.4 | 14.8, 16.3, 12.8 |
+| `bench/targets.sh peak` | Thousand writes/s | 394, 469, 461 | 450, 489, 451 |
+| | Server CPU, µs | 48.8, 42.4, 40.9 | 42.7, 42.3, 41.0 |
+| `bench/transfers.sh peak` | Thousand transfers/s | 88, 104, 106 | 103, 99, 107 |
+| | Server CPU, µs | 190, 169, 168 | 172, 176, 168 |
+| `bench/targets.sh transactions` | Thousand transactions/s | 167, 156, 161 | 137, 138, 141 |
+| | Server CPU, µs | 89, 85, 85 | 100, 99, 91 |
+| | Bytes written to the disk | 5,265, 5,116, 5,119 | 5,690, 5,651, 5,596 |
+| | Write p99, s | 0.8, 1.2, 0.8 | 1.7, 1.6, 1.3 |
+
+The medians of single writes and transfers are at most 2.2% worse, which is less than the spread of the runs.
+
+**A transaction of three puts on one tag still takes 16% more CPU time, and its median peak is 14% lower.** It writes 10% more bytes.
+One CPU profile of each build, from an overloaded machine with the data on tmpfs, had these shares:
+
+| Function | dc4230ee | 3dedefca |
+|---|---|---|
+| `executeCommand` | 15.4% | 11.5% |
+| Flushes | 8.4% | 10.3% |
+| Ticks | 4.6% | 6.5% |
+| `MADV_COLLAPSE` | 7.8% | 10.5% |
+
+So the [compact record](../design/plain-command-records.md) has removed the cost of the apply. The flushes now carry that record and the values that an epoch replaces, which an export needs.
+The profile does not explain all of the 16%.
+
+## Slow nodes, catch-up, promotion and scans
+
+Each scenario had its own cluster and cores, and up to four ran side by side on one disk. dc4230ee missed the bound of each scenario in every run, and 3dedefca met it in every run.
+
+| Scenario | Figure | dc4230ee | 3dedefca |
+|---|---|---|---|
+| One of three primary nodes is paused for 70% of the time, at 70,000 writes/s. The others pause for 6%. 10 cores | Failed writes; bound 0 | 295,721; 226,699; 245,782 | 0; 0; 0 |
+| | Longest stall, s | 12.1; 11.1; 2.3 | 1.4; 0.4; 1.5 |
+| | Write p99, ms | 924; 1,198; 1,527 | 252; 212; 299 |
+| | Verdicts that the node is slow | 2; 2; 1 | 1; 1; 1 |
+| | First sample without a leadership, s | 14; 10; 28 | 2; 2; 2 |
+| A backlog of 700 MiB at 2,000 writes/s, while all six nodes pause for 15 ms in 65. 4 cores | Time to sync, s; bound 20 | 55; 65; 63 | 6; 6; 6 |
+| | Write p99 in sync, before the pauses, ms | 12.9; 7.2; 9.1 | 10.1; 11.3; 11.3 |
+| | In async, with the pauses | 46; 92; 38 | 73; 54; 48 |
+| | In catch-up | 36; 34; 34 | 49; 51; 75 |
+| A site loss in a catch-up, after 14 to 16 million writes to 600 shards. 12 cores | From `dr promote` to writes on all shards, s; bound 3.3 | 6.7; 5.5; 5.6 | 0.3; 0.8; 0.8 |
+| | Exported MiB | 47; 92; 70 | 8; 26; 86 |
+| | Further time for the export, s | 0.8; 1.7; 0.9 | 0.0; 0.0; 0.4 |
+| An ordered scan of a tag with 100,000 keys, beside 5,000 transfers/s under its prefix. The primary nodes pause for 40% of the time. 10 cores | Keys/s; bound 7,000 | 3,750; 2,254; 2,642 | 42,052; 43,297; 38,168 |
+| | Transfer p99, ms | 241; 254; 345 | 164; 178; 164 |
+| The same with 150,000 keys without a tag, before 200,000 of one tag. 6 cores | Time for all keys, s; bound: no error | A timeout after 18; 14; 13 | 6.2 to 6.3; 6.2 to 7.0; 5.8 to 6.3, in three scans each |
+| | Transfer p99, ms | 1,095; 809; 821 | 310; 276; 298 |
+
+The scans miss the target of 100,000 keys/s. The faster catch-up has a higher p99 than the slow one had.
+[The cost of async](../design/async-cost.md#the-final-build-on-a-quiet-machine) has the catch-up on busy nodes.
+
+## Before the compact record
+
 dc4230ee and 5e589525 ran alternately, three times each, on an idle machine with 32 cores. The peaks used `DURATION=10s WARMUP=4s`. No write failed.
 
 | Run | Figure | dc4230ee | 5e589525 |
@@ -13,5 +77,5 @@ dc4230ee and 5e589525 ran alternately, three times each, on an idle machine with
 | `bench/targets.sh transactions` | Thousand transactions/s | 192, 173, 170 | 157, 186, 152 |
 | | Server CPU, µs | 95, 89, 85 | 116, 111, 115 |
 
-Single writes and transfers are unchanged. A transaction of several puts on one tag takes 28% more CPU time, and its median peak is 9% lower.
+Single writes and transfers were unchanged. A transaction of several puts on one tag took 28% more CPU time, and its median peak was 9% lower.
 The likely cause is its new [record in the history](../design/exported-commands.md), without which an export cannot tell a put from a put and a delete. A later profile confirmed that, and the record [became compact](../design/plain-command-records.md).
