@@ -62,6 +62,22 @@ Each scenario had its own cluster and cores, and up to four ran side by side on 
 The scans miss the target of 100,000 keys/s. The faster catch-up has a higher p99 than the slow one had.
 [The cost of async](../design/async-cost.md#the-final-build-on-a-quiet-machine) has the catch-up on busy nodes.
 
+## Writes beside scans
+
+`bench/scan.sh` has 8 nodes and 20,000 shards, and offers 60,000 writes/s. No write failed. The host withheld 100, 1 and 19 s from dc4230ee, and 68, 0 and 2 s from 004bf543.
+
+| Figure | dc4230ee | 004bf543 |
+|---|---|---|
+| Write p99 alone, ms | 7.4, 7.7, 7.1 | 8.3, 7.3, 8.5 |
+| Beside repeated scans of 1,000 keys | 22.1, 13.6, 12.9 | 14.7, 12.8, 14.4 |
+| Beside a scan of all keys | 250, 9.2, 15.0 | 11.0, 9.6, 10.2 |
+| Thousand keys that this scan returned in 4 s | 38, 257, 159 | 304, 317, 304 |
+| Write p99 in the 15 s that fill the store, ms | 61, 33, 36 | 292, 17, 22 |
+| A scan of 1,000 keys while idle, ms | 36, 32, 28 | 34, 30, 30 |
+| At a snapshot | 76, 95, 84 | 97, 95, 109 |
+| Beside the writes | 328, 36, 38 | 40, 36, 41 |
+| A scan of 902,000 keys while idle, s | 1.5, 1.6, 1.4 | 1.8, 1.5, 1.7 |
+
 ## Before the compact record
 
 dc4230ee and 5e589525 ran alternately, three times each, on an idle machine with 32 cores. The peaks used `DURATION=10s WARMUP=4s`. No write failed.
