@@ -334,7 +334,9 @@ func (r *Router) retryCall(call *Call, source, hint base.NodeID, cause error) {
 	}
 	call.hopCount++
 	r.observeRedirect(call.Request.Shard, source, hint)
-	followedHint := r.table.Load().redirectShard(call.Request.Shard, source, hint)
+	table := r.table.Load()
+	isBypassed := errors.Is(cause, ErrNoMajority) && table.bypassSecondarySite(call.Request.Shard, source)
+	followedHint := !isBypassed && table.redirectShard(call.Request.Shard, source, hint)
 	if !followedHint && (errors.Is(cause, errNotLeader) || errors.Is(cause, ErrNoMajority)) {
 		r.retries.leaderlessExpiry.Store(int64(r.getTime() + timing.FailoverInterval))
 	}

@@ -135,10 +135,25 @@ func (t *routingTable) redirectShard(shard base.ShardID, source, hint base.NodeI
 	return false
 }
 
+// bypassSecondarySite moves the shard's target to the primary site if source, which leads without a majority, is the secondary
+// voter of the layout. The next slot would only name source again, and any successor has a vote from the primary site.
+// It reports whether that site has an available node.
+func (t *routingTable) bypassSecondarySite(shard base.ShardID, source base.NodeID) bool {
+	layout := &t.topology.Layouts[shard]
+	if source != layout[topology.SlotSecondaryVoter] {
+		return false
+	}
+	return t.selectTarget(shard, source, slices.Concat(layout[:topology.SlotSecondaryVoter], t.listConnectedHosts(shard))) != nil
+}
+
 // advanceTarget returns the first available node after source, in slot order and then among listConnectedHosts. It makes
 // that node the target unless another Call has already moved that.
 func (t *routingTable) advanceTarget(shard base.ShardID, source base.NodeID) *peer {
-	candidates := slices.Concat(t.topology.Layouts[shard][:], t.listConnectedHosts(shard))
+	return t.selectTarget(shard, source, slices.Concat(t.topology.Layouts[shard][:], t.listConnectedHosts(shard)))
+}
+
+// selectTarget is advanceTarget among candidates. It starts at index 0 if they lack source.
+func (t *routingTable) selectTarget(shard base.ShardID, source base.NodeID, candidates []base.NodeID) *peer {
 	first := slices.Index(candidates, source) + 1
 	for offset := range candidates {
 		if member := t.findAvailablePeer(candidates[(first+offset)%len(candidates)]); member != nil {
