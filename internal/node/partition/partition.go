@@ -138,7 +138,7 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.keyExpiry.RunTick()
 	p.jobs.RunTick(p.now, jobNetwork{p})
 	p.updateLoadLimit(&p.load, "writes", isFailingOver, isStarved)
-	p.updateSlowBacklog(isFailingOver)
+	p.updateSlowBacklog()
 	p.updateLoadLimit(&p.reads.getLoad, "reads", isFailingOver, isStarved)
 	p.traffic.RunTick(p.now)
 }

@@ -57,9 +57,17 @@ type slowBacklogState struct {
 	slowBacklog    liveness.Contact
 	// postponesFollowing makes the node drop the entries that no client waits for, and pause its catch-up.
 	postponesFollowing bool
+	// postponement is the latest tick with postponesFollowing, and caughtUp the latest at which no replica lagged.
+	postponement, caughtUp liveness.Contact
+	hasUnreachableNeighbor bool
 }
 
-func (p *Partition) updateSlowBacklog(isFailingOver bool) {
+// ObserveUnreachableNeighbor takes whether a node that shares a shard with this one is unreachable.
+func (p *Partition) ObserveUnreachableNeighbor(isUnreachable bool) {
+	p.hasUnreachableNeighbor = isUnreachable
+}
+
+func (p *Partition) updateSlowBacklog() {
 	if p.isSlow && p.leaderCount > 0 && p.load.HasBacklog() {
 		p.slowBacklog.RecordMessage(p.now)
 	}
@@ -67,6 +75,14 @@ func (p *Partition) updateSlowBacklog(isFailingOver bool) {
 		p.hasSlowBacklog = hasSlowBacklog
 		p.invalidatePlans()
 	}
+	// A replica learns of dropped entries only from the next message of its leader.
+	if !p.postponement.IsLive(p.now, timing.FailoverInterval) && p.catchUp.IsIdle() {
+		p.caughtUp.RecordMessage(p.now)
+	}
 	// Otherwise a majority can need this node. Two slow partners would then wait for each other's catch-up.
-	p.postponesFollowing = p.hasSlowBacklog && p.isInSync() && !isFailingOver
+	isDispensable := p.isInSync() && !p.hasUnreachableNeighbor
+	p.postponesFollowing = p.hasSlowBacklog && isDispensable && p.caughtUp.IsLive(p.now, timing.MaxPostponedLag)
+	if p.postponesFollowing {
+		p.postponement.RecordMessage(p.now)
+	}
 }

@@ -134,13 +134,17 @@ func (c *unevenCluster) startBacklog(leader *sim.Process, shard base.ShardID) {
 	}
 }
 
-// requireLaggingFollower checks that p does not take an entry that commits without it.
-func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
-	shard := base.ShardID(0)
+// findFollowedShard returns a shard of a healthy leader in which p is the other primary voter.
+func (c *unevenCluster) findFollowedShard(p *sim.Process) (shard base.ShardID) {
 	for c.GetLayout(shard)[topology.SlotPrimaryVoter] != p || c.countVerdicts(c.GetLayout(shard)[topology.SlotLeader]) > 0 {
 		shard++
 	}
-	isLagging := false
+	return shard
+}
+
+// requireLaggingFollower checks that p does not take an entry that commits without it.
+func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
+	shard, isLagging := c.findFollowedShard(p), false
 	for range 3 { // An entry can share its frame with an urgent message.
 		attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
 		c.RunFor(300 * time.Millisecond)
@@ -164,6 +168,60 @@ func TestThrottledPartnersShareTheirLeaderships(t *testing.T) {
 			require.Same(t, first, c.FindLeader(0))
 			require.Positive(t, c.countLeaderships(second, second))
 		}
+	})
+}
+
+// runWithBacklog renews the backlog of leader in a shard that it leads, and writes to followedShard. It returns
+// the longest time for which leader lacked an entry of followedShard.
+func (c *unevenCluster) runWithBacklog(leader *sim.Process, followedShard base.ShardID, duration time.Duration) (maxLag time.Duration) {
+	const interval = 250 * time.Millisecond
+	var attempts []*sim.Attempt
+	for range duration / interval {
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			if c.FindLeader(shard) == leader {
+				c.startBacklog(leader, shard)
+				break
+			}
+		}
+		if followedLeader := c.FindLeader(followedShard); followedLeader != nil {
+			attempts = append(attempts, c.SubmitAttempt(followedLeader, c.NewPut(followedShard, 0)))
+		}
+		c.RunFor(interval)
+		for len(attempts) > 0 && attempts[0].Entry.Index <= leader.GetGroup(followedShard).GetLastID().Index {
+			attempts = attempts[1:]
+		}
+		maxLag = max(maxLag, time.Duration(len(attempts))*interval)
+	}
+	return maxLag
+}
+
+func TestPostponedFollowingHasBoundedLag(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		_, slowNode := c.throttlePartners(t)
+		slowNode.DiskLatency = 200 * time.Millisecond
+		lag := c.runWithBacklog(slowNode, c.findFollowedShard(slowNode), 4*timing.MaxPostponedLag)
+		assert.Greater(t, lag, timing.FailoverInterval, "following was not postponed")
+		assert.Less(t, lag, 2*timing.MaxPostponedLag)
+		slowNode.DiskLatency = 0
+	})
+}
+
+func TestNodeFailsWhileFollowingIsPostponed(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		_, slowNode := c.throttlePartners(t)
+		shard := c.findFollowedShard(slowNode)
+		slowNode.DiskLatency = 200 * time.Millisecond
+		require.Greater(t, c.runWithBacklog(slowNode, shard, 3500*time.Millisecond), timing.FailoverInterval, "following was not postponed")
+		failedNode := c.FindLeader(shard)
+		failedNode.Kill()
+		c.runWithBacklog(slowNode, shard, 3*timing.FailoverInterval)
+		require.NotNil(t, c.FindLeader(shard))
+		attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
+		c.runWithBacklog(slowNode, shard, 2*timing.FailoverInterval)
+		require.NotNil(t, attempt.Response)
+		require.Equal(t, command.CodeOK, attempt.Response.Code)
+		slowNode.DiskLatency = 0
+		failedNode.Start()
 	})
 }
 
