@@ -140,7 +140,7 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	}
 	isUnknownToOldSite := start != 0 && execution.Version > start || t.isDiverged(execution.Version) && !execution.IsImported
 	if hasRequestRecord && execution.PastEpochs.Precedes(part.Requests[0].PastEpochs, header.Generation) {
-		return presenceAbsent // It has returned with a new version.
+		return t.classifyEarlierExecution(execution) // It has returned with a new version.
 	}
 	// A run whose decision a salvage has dropped may have installed the transaction.
 	isInstalled := header.IsResolution() && execution.Version == start && !execution.IsImported
@@ -153,7 +153,7 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 		if !hasRequestRecord && header.Part.WriteStep == command.UnwrittenStep && !execution.IsRewound {
 			return presenceUnknown // A delayed prepare can store the intent of a written part again, and a receipt names no attempt.
 		}
-		return presenceAbsent
+		return t.classifyEarlierExecution(execution)
 	case execution.IsRewound:
 		return presenceUnknown
 	case isWhole:
@@ -163,6 +163,15 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	default:
 		return presencePart
 	}
+}
+
+// classifyEarlierExecution takes an execution that preceded t in the old site. If the shard still has its writes, a restore or a
+// revert that has had a conflict may have removed them there, and a resolution of t would then be the second execution.
+func (t *Transaction) classifyEarlierExecution(execution Execution) presence {
+	if t.header.IsResolution() && !execution.IsRewound && t.state.mayHaveRewindConflict(t.header.Generation) {
+		return presenceUnknown
+	}
+	return presenceAbsent
 }
 
 // findUnexportedVersions returns the retained entries that the export of t does not know, and that may have executed its request.

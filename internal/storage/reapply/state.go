@@ -70,6 +70,12 @@ func (s *State) HasDecisionFrom(epoch base.Epoch) bool {
 	return slices.ContainsFunc(s.slots[:], func(progress Progress) bool { return progress.Position != 0 && progress.LastEpoch >= epoch })
 }
 
+// mayHaveRewindConflict reports whether generation or a later one has HasRewindConflict, or s no longer has generation.
+func (s *State) mayHaveRewindConflict(generation base.Generation) bool {
+	return s.FindProgress(generation) == nil ||
+		slices.ContainsFunc(s.slots[:], func(progress Progress) bool { return progress.Generation >= generation && progress.HasRewindConflict })
+}
+
 // MarkStored must accompany each record that is stored for generation.
 func (s *State) MarkStored(generation base.Generation, class RecordClass) {
 	if progress := s.FindProgress(generation); progress != nil {

@@ -82,11 +82,19 @@ func runForEachSecondExecution(t *testing.T, script func(d *disaster, reverts, d
 	}
 }
 
-func TestKnownIssueDiscardedRevertRepeatsRequest(t *testing.T) {
+func TestSecondExecutionIsRefusedAfterDiscardedRevert(t *testing.T) {
 	runForEachSecondExecution(t, func(d *disaster, reverts, dependents []reconcile.WorkItem) {
 		d.resolveItems(command.ReapplyDiscard, reverts...)
-		d.resolveItems(command.ReapplyForce, dependents...)
-		balance := d.readAllValues()[string(d.getAccount(1))]
-		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "110", balance) })
+		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomePossiblyApplied}, d.resolveItems(command.ReapplyForce, dependents...))
+		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, d.resolveItems(command.ReapplyDiscard, dependents...))
+		require.Equal(d.t, "110", d.readAllValues()[string(d.getAccount(1))])
+	})
+}
+
+func TestSecondExecutionReturnsAfterResolvedRevert(t *testing.T) {
+	runForEachSecondExecution(t, func(d *disaster, reverts, dependents []reconcile.WorkItem) {
+		d.resolveItems(command.ReapplyForce, reverts...)
+		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, dependents...))
+		require.Equal(d.t, "110", d.readAllValues()[string(d.getAccount(1))])
 	})
 }
