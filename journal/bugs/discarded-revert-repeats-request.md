@@ -6,6 +6,7 @@
 
 **Cause.** `classifyExecution` ignores an earlier execution that the old site knew, because that had left the deduplication window or had been reverted. It does not ask whether the revert has returned.
 
-**Fix.** Open.
+**Fix.** If the shard has had a conflict of a restore or a revert, and no rewind covers the earlier execution, a resolution refuses an addition or a multi-tag transaction as `possibly_applied`. The operator discards it.
+It does not report `already_applied`, because the shard cannot tell that case from a request that the old site executed again after the deduplication window. The cost is that such a request is refused too.
 
-**Test.** `TestKnownIssueDiscardedRevertRepeatsRequest`.
+**Test.** `TestSecondExecutionIsRefusedAfterDiscardedRevert`, and `TestSecondExecutionReturnsAfterResolvedRevert` for the opposite decision.

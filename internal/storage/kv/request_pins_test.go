@@ -45,7 +45,11 @@ func exportPayment(t testing.TB, requestID string, version base.Version) *comman
 func (s *promotedShard) previewPayment(requestID string) command.Status {
 	exported := exportPayment(s.t, requestID, 100)
 	exported.IsDryRun = true
-	return s.reapplyTransaction(exported)
+	result := s.applyEntry(encodeReapplication(exported))
+	if result.Status == command.StatusApplicable && result.Replayed { // It is skipped unless the sender finds an earlier conflict.
+		return command.StatusApplied
+	}
+	return result.Status
 }
 
 func TestPinKeepsRetriesUpToItsLimit(t *testing.T) {

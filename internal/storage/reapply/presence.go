@@ -82,7 +82,7 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	if err != nil {
 		return err
 	}
-	t.presence = presenceAbsent
+	t.presence, t.lastRetry = presenceAbsent, t.findLastRetry(executions)
 	for _, execution := range executions {
 		t.presence = max(t.presence, t.classifyExecution(part, execution, &coverage))
 	}

@@ -75,6 +75,8 @@ type Transaction struct {
 	item     WorkItem
 	retries  Retries
 	presence presence
+	// lastRetry is the result of findLastRetry.
+	lastRetry base.Version
 	// hasOriginalResult is set if the shard remembers the exported result, so the keys may have the transaction.
 	hasOriginalResult bool
 	// sums are the results of computeSums for the last validated part.
@@ -184,7 +186,8 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 		v.conflict, v.ruleIndex = conflict{status: t.header.WithheldStatus}, 0
 	}
 	result = t.GetResult()
-	if t.header.IsDryRun && result.Status == command.StatusApplied && !t.Verdict.isPresent { // No earlier conflict could change that.
+	mayDepend := !t.Verdict.isPresent || t.lastRetry != 0 && t.item.State != ItemApplied // Only the sender of a dry run knows its conflicts.
+	if t.header.IsDryRun && result.Status == command.StatusApplied && mayDepend {
 		result.Status = command.StatusApplicable
 		result.Counters, err = t.previewCounters(part)
 	}
@@ -245,7 +248,8 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 	}
 	// The other export has a command whole or not at all, but its deltas and deletes may have other versions there.
 	verdict.hasNewWrite = verdict.hasNewWrite && (!t.header.IsCommand || !verdict.hasRepeatedWrite)
-	verdict.isPresent = isInstalled || t.presence == presenceWhole || t.item.State == ItemApplied
+	isErasable := t.lastRetry != 0 && verdict.conflict.status == command.StatusDependent // See erased_retries.go.
+	verdict.isPresent = isInstalled || t.presence == presenceWhole && !isErasable || t.item.State == ItemApplied
 	verdict.writeCount, verdict.hasRewindWrite = verdict.writeCount+len(part.Writes), verdict.hasRewindWrite || part.HasRewindWrite()
 	verdict.contents.AddPart(part)
 	t.Verdict = verdict

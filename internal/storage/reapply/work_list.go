@@ -247,6 +247,14 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.header.Action == command.ReapplyDiscard {
 		return command.Result{}, false, nil
 	}
+	erased, err := t.findErasure(part)
+	if err != nil {
+		return command.Result{}, false, err
+	} else if erased == erasurePartial {
+		return t.relistItem(command.StatusPresenceUnknown), true, nil
+	} else if erased == erasureWhole {
+		t.presence = presenceAbsent
+	}
 	// A later export has decided the range of a withheld transaction, and has it if it took effect.
 	listing := t.state.FindProgress(t.item.Generation)
 	if t.Verdict.isPresent = t.presence == presenceWhole || t.item.IsWithheld && listing != nil && listing.Position >= t.item.Version; t.Verdict.isPresent {
@@ -255,7 +263,7 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.isUnsafeToRepeat(part) {
 		return t.relistItem(command.StatusPresenceUnknown), true, nil
 	}
-	if t.header.IsCommand && !t.header.OverridesRejection {
+	if t.header.IsCommand && !t.header.OverridesRejection && erased == erasureNone {
 		if retry, err := t.checkRequests(part); err != nil {
 			return command.Result{}, false, err
 		} else if retry.isSet() { // Its client has got a final rejection, and may have sent a new transaction instead.
@@ -299,6 +307,7 @@ func (t *Transaction) installResolution(part *command.Reapplication, isLast bool
 		if err := t.shard.InstallContents(t.rebasePart(part), t.describeInstallation(part)); err != nil {
 			return err
 		}
+		t.recordReplacedKeys(part)
 	}
 	if isLast {
 		t.closeWorkItem(ItemApplied)

@@ -15,30 +15,96 @@ import (
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
 
-// The old site replaced a balance and then added 7. The resolution replaces the value that has the retry of that addition.
-func TestKnownIssueResolutionErasesRetriedLaterWrite(t *testing.T) {
+// runForEachReplacement passes script a function that adds 900 to account 1, and then sets it to 100 with a put or a revert.
+func runForEachReplacement(t *testing.T, script func(d *disaster, replaceBalance func())) {
 	for _, isRevert := range []bool{false, true} {
 		t.Run(fmt.Sprint("revert=", isRevert), func(t *testing.T) {
 			runDisaster(t, func(d *disaster) {
-				var payment command.Request
-				dropTransactions(d, promotion.PromoteOptions{}, func() {
+				script(d, func() {
 					target := d.createRevertTarget()
 					if d.commitWrites(d.makeAddition(1, 900)); isRevert {
 						d.commitRewind("", target)
 					} else {
 						d.commitWrites(d.makePut(1, 100))
 					}
-					payment = d.commitWrites(d.makeAddition(1, 7))
 				})
-				require.Equal(d.t, command.StatusApplied, d.retryRequest(payment).Result.Status)
-				require.NotEmpty(d.t, d.applyExports())
-				d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
-				require.Empty(d.t, d.listOpenItems())
-				balance := d.readAllValues()[string(d.getAccount(1))]
-				knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "107", balance) })
 			})
 		})
 	}
+}
+
+// dropPayments drops replaceBalance and two later additions to account 1, of 7 and 20.
+func (d *disaster) dropPayments(replaceBalance func()) (payments []command.Request) {
+	dropTransactions(d, promotion.PromoteOptions{}, func() {
+		replaceBalance()
+		payments = append(payments, d.commitWrites(d.makeAddition(1, 7)), d.commitWrites(d.makeAddition(1, 20)))
+	})
+	return payments
+}
+
+func (d *disaster) requireRetries(requests []command.Request, isReplayed bool) {
+	for _, request := range requests {
+		result := d.retryRequest(request).Result
+		require.True(d.t, result.Status == command.StatusApplied && result.Replayed == isReplayed, "%+v", result)
+	}
+}
+
+// The clients retry retriedCount payments before the apply, and the others between it and the resolution.
+func TestResolutionRepeatsRetriedLaterWrites(t *testing.T) {
+	for retriedCount := range 3 {
+		t.Run(fmt.Sprint(retriedCount), func(t *testing.T) {
+			t.Parallel()
+			runForEachReplacement(t, func(d *disaster, replaceBalance func()) {
+				payments := d.dropPayments(replaceBalance)
+				d.commitWrites(d.makeAddition(1, 1000))
+				d.requireRetries(payments[:retriedCount], false)
+				require.Contains(d.t, d.applyExports(), reconcile.ReasonEarlierConflict)
+				d.requireRetries(payments[retriedCount:], false)
+				d.applyExports()
+				require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+				d.requireBalances(100, 127, 100)
+				d.requireRetries(payments, true)
+				require.Empty(d.t, d.applyExports())
+				d.requireBalances(100, 127, 100)
+			})
+		})
+	}
+}
+
+// The retries follow the discard or the execution of the earlier conflicts, so nothing erases them.
+func TestResolutionSkipsIntactRetries(t *testing.T) {
+	for action, expected := range map[command.ReapplyAction]int{command.ReapplyDiscard: 2027, command.ReapplyForce: 127} {
+		t.Run(fmt.Sprint("action=", action), func(t *testing.T) {
+			t.Parallel()
+			runForEachReplacement(t, func(d *disaster, replaceBalance func()) {
+				payments := d.dropPayments(replaceBalance)
+				d.commitWrites(d.makeAddition(1, 1000))
+				d.applyExports()
+				d.resolveItems(action, slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return item.GetReason() == reconcile.ReasonEarlierConflict })...)
+				d.requireRetries(payments, false)
+				require.Equal(d.t, slices.Repeat([]reconcile.Outcome{reconcile.OutcomeAlreadyApplied}, 2), d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+				require.Equal(d.t, fmt.Sprint(expected), d.readAllValues()[string(d.getAccount(1))])
+			})
+		})
+	}
+}
+
+// The resolution erases the credit of the retry, and keeps its debit.
+func TestKnownIssueResolutionErasesRetriedLaterTransfer(t *testing.T) {
+	runForEachReplacement(t, func(d *disaster, replaceBalance func()) {
+		var transfer command.Request
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			replaceBalance()
+			transfer = d.commitTransfer(0, 1, 7)
+			d.RunFor(time.Second)
+		})
+		d.requireRetries([]command.Request{transfer}, false)
+		require.NotEmpty(d.t, d.applyExports())
+		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Empty(d.t, d.listOpenItems())
+		balance := d.readAllValues()[string(d.getAccount(1))]
+		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "107", balance) })
+	})
 }
 
 // dropSecondExecution drops a revert of a credit of 10 to account 1, and the retry that has executed it again. Both become conflicts.
@@ -96,5 +162,56 @@ func TestSecondExecutionReturnsAfterResolvedRevert(t *testing.T) {
 		d.resolveItems(command.ReapplyForce, reverts...)
 		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, dependents...))
 		require.Equal(d.t, "110", d.readAllValues()[string(d.getAccount(1))])
+	})
+}
+
+// The resolution erases only one of the two additions of the retry.
+func TestPartlyErasedRetryStaysOpen(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		var payment command.Request
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makePut(1, 500))
+			fee := d.makeAddition(1, 1)
+			fee.Key = append(fee.Key, "-fees"...)
+			payment = d.commitWrites(d.makeAddition(1, 7), fee)
+		})
+		d.requireRetries([]command.Request{payment}, false)
+		d.applyExports()
+		expected := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomePossiblyApplied}
+		require.Equal(d.t, expected, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		require.Equal(d.t, "1", d.readAllValues()[string(d.getAccount(1))+"-fees"])
+	})
+}
+
+func TestResolutionRepeatsRetriedLaterPut(t *testing.T) {
+	runForEachReplacement(t, func(d *disaster, replaceBalance func()) {
+		var put command.Request
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			replaceBalance()
+			put = d.commitWrites(d.makePut(1, 55))
+		})
+		d.requireRetries([]command.Request{put}, false)
+		d.applyExports()
+		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Empty(d.t, d.listOpenItems())
+		d.requireRetries([]command.Request{put}, true)
+		d.requireBalances(100, 55, 100)
+	})
+}
+
+// The put had replaced the sum of the addition in the old site.
+func TestKnownIssueResolutionAddsToRetriedLaterPut(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		var put command.Request
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makeAddition(1, 900))
+			put = d.commitWrites(d.makePut(1, 55))
+		})
+		d.requireRetries([]command.Request{put}, false)
+		d.applyExports()
+		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Empty(d.t, d.listOpenItems())
+		balance := d.readAllValues()[string(d.getAccount(1))]
+		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "55", balance) })
 	})
 }
