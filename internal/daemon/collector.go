@@ -19,8 +19,6 @@ const (
 	// spareHeadroom is the part of the process's budget beyond the cache that the heap may use too. During an outage, a
 	// collection every 5 s delays 1% of the writes on one core (journal/design/isolation.md).
 	spareHeadroom = 320 << 20
-	// maxOutageSpareSize leaves 64 MiB of the documented budget to the memory outside the heap.
-	maxOutageSpareSize = 448 << 20
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -34,12 +32,9 @@ const (
 	minEarlyAllocationSize = 4 << 20
 )
 
-// isCollectorTuned is false if the operator has set GOGC.
-func isCollectorTuned() bool { return os.Getenv("GOGC") == "" }
-
-// startCollectorTuning sets the headroom after every collection, and starts the early ones.
+// startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
 func startCollectorTuning(cacheSize int64) {
-	if isCollectorTuned() {
+	if os.Getenv("GOGC") == "" {
 		tuneCollector(cacheSize)
 		go runEarlyCollections()
 	}
@@ -51,22 +46,17 @@ func readRuntimeMetric(name string) int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-func setHeapHeadroom(cacheSize int64) {
-	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize, outageHeadroom.Load()) / liveSize))
-}
-
 func tuneCollector(cacheSize int64) {
-	setHeapHeadroom(cacheSize)
+	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
+	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize) / liveSize))
 	// The cleanup of an unreachable object runs after the next collection.
 	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
 }
 
-// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom. outageSize is added
-// to the least headroom, up to 1.25 times cacheSize plus maxOutageSpareSize.
-func computeHeapHeadroom(liveSize, cacheSize, outageSize int64) int64 {
-	spareSize, leastSize := cacheSize+cacheSize/heapHeadroomDivisor-liveSize, minHeapHeadroom+liveSize/heapHeadroomDivisor
-	return max(leastSize, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize), min(leastSize+outageSize, maxOutageSpareSize+spareSize))
+// computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom.
+func computeHeapHeadroom(liveSize, cacheSize int64) int64 {
+	spareSize := cacheSize + cacheSize/heapHeadroomDivisor - liveSize
+	return max(minHeapHeadroom+liveSize/heapHeadroomDivisor, min(spareHeadroom+spareSize, maxSpareHeadroomFactor*liveSize))
 }
 
 // heapCounters are totals since the start of the process.
@@ -80,7 +70,7 @@ func runEarlyCollections() {
 	for interval := minEarlyInterval; ; {
 		start := readHeapCounters()
 		time.Sleep(interval)
-		if outageHeadroom.Load() == 0 && isEarlyCollectionDue(start, readHeapCounters()) {
+		if isEarlyCollectionDue(start, readHeapCounters()) {
 			startedAt := time.Now()
 			runtime.GC()
 			interval = max(minEarlyInterval, earlyIntervalFactor*time.Since(startedAt))

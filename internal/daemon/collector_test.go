@@ -19,7 +19,7 @@ func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 			samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
 			metrics.Read(samples)
 			liveSize, goalSize := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
-			ratio := (goalSize - liveSize) / float64(computeHeapHeadroom(int64(liveSize), 0, 0))
+			ratio := (goalSize - liveSize) / float64(computeHeapHeadroom(int64(liveSize), 0))
 			return ratio > 0.8 && ratio < 1.3
 		}, time.Minute, time.Millisecond, "size=%d", size)
 		runtime.KeepAlive(live)
@@ -29,7 +29,7 @@ func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 func TestUnusedCacheBecomesHeapHeadroom(t *testing.T) {
 	const cacheSize = 1 << 30
 	for liveMebibytes, expectedMebibytes := range map[int64]int64{16: 132, 400: 800, 800: 800, 1024: 576, 1280: 448, 2048: 640} {
-		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize, 0), "liveMebibytes=%d", liveMebibytes)
+		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize), "liveMebibytes=%d", liveMebibytes)
 	}
 }
 

@@ -78,7 +78,6 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	}
 	basis := offline.NewBasis(p.findQuarantinedStores(quarantineNames), p.Logger)
 	defer basis.CloseStores()
-	collector := newOutageCollector(p.Self.CacheSize, machineLoop)
 	machine, err := node.Open(machineLoop, log, database, node.Options{
 		Options: agent.Options{
 			Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
@@ -86,7 +85,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		},
 		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
 		RequestFilterSize: max(p.Self.CacheSize/requestFilterDivisor, kv.DefaultFilterMemorySize),
-		CheckpointSize:    int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage, ObserveCheckpoint: collector.observeCheckpoint,
+		CheckpointSize:    int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis, PartialEntries: p.partialEntries,
 		RecordAdmission: func(admission datadir.Admission) error {
 			return datadir.RecordAdmission(p.Self.DataDirectory, admission)
@@ -107,9 +106,6 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	backendContext, stopBackend := context.WithCancel(ctx)
 	defer stopBackend()
 	go runHeapCollapses(backendContext, machine.IsInSync)
-	if isCollectorTuned() {
-		go collector.run(backendContext)
-	}
 	nodeBackend := p.newBackend(backendContext, machineLoop, machine)
 	listeners, err := p.startServer(nodeBackend)
 	if err != nil {

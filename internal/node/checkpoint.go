@@ -43,8 +43,6 @@ type checkpointer struct {
 	averageSize int
 	// handOverSegments passes the released segments to the storage engine, whose values they hold.
 	handOverSegments func()
-	// finishCheckpoint receives archiveCost at the end of each checkpoint.
-	finishCheckpoint func(archiveCost int)
 
 	phase checkpointPhase
 	// idleSince is about when the last checkpoint ended.
@@ -59,8 +57,6 @@ type checkpointer struct {
 	firstNeeded base.LogSequence
 	// overdueSize is the result of getOverdueSize after the last step.
 	overdueSize int
-	// archiveCost is the sum of the results of the steps of the running checkpoint.
-	archiveCost int
 }
 
 // scheduleNext randomizes the next trigger, so that the replicas of a shard do not flush together.
@@ -99,7 +95,6 @@ func (c *checkpointer) runStep(now env.Instant) {
 		c.running, c.pacer.Debt = c.partition.BeginCheckpoint(c.engine.FlushState), maintenance.BacklogDebt
 	}
 	archivedSize := c.running.RunStep(checkpointStepSize, c.getOverdueSize())
-	c.archiveCost += archivedSize
 	c.pacer.ChargeCost(now, min(max(archivedSize, minCheckpointStepCost), checkpointStepSize))
 	// The checkpoint's own records do not count towards the next one.
 	c.baseSize += c.log.GetBacklogSize() - backlogSize
@@ -115,14 +110,7 @@ func (c *checkpointer) releaseBatches() {
 	c.log.ReleaseSegments(c.firstNeeded, func() {
 		c.handOverSegments()
 		c.partition.EndCheckpoint()
-		c.finishCheckpoint(c.archiveCost)
-		c.running, c.archiveCost = nil, 0
+		c.running = nil
 		c.scheduleNext()
 	})
-}
-
-func (n *Node) reportCheckpoint(archiveCost int) {
-	if observe := n.options.ObserveCheckpoint; observe != nil {
-		observe(archiveCost * n.store.GetArchiveCostDivisor())
-	}
 }

@@ -48,9 +48,6 @@ type Options struct {
 	MaxArchiveSize int64
 	// GetDiskUsage must not block. Without it, space is unlimited.
 	GetDiskUsage func() space.Usage
-	// ObserveCheckpoint follows each checkpoint, with the size of the entries that it has moved from memory to the archive. It
-	// must not block, and may be nil.
-	ObserveCheckpoint func(archivedSize int)
 	// HasQuarantinedStore is set if the data directory holds an earlier store.
 	HasQuarantinedStore bool
 	// RecordAdmission blocks until its argument is durable outside the store. It may be nil.

@@ -107,7 +107,6 @@ func (n *Node) recoverState(database engine.Engine, file *wal.Log, contents *raf
 		environment: n.environment, log: n.log, partition: n.partition, peers: n.peers,
 		pacer: n.scheduler.NewDeferrablePacer(), engine: n.maintenance,
 		averageSize: n.options.CheckpointSize, baseSize: -contents.Size, handOverSegments: func() { database.AdoptSegments(file) },
-		finishCheckpoint: n.reportCheckpoint,
 	}
 	database.AdoptSegments(file)
 	n.checkpointer.scheduleNext()

@@ -3,7 +3,7 @@
 **Found by** [the outage runs](../runs/outage-latency.md) on two-core machines.
 
 **Cause.** A source sent its backlog within 30 s, or at 20 MiB/s, however late its writes were. It now yields (`TestCatchUpYieldsToLateWritesWithoutStarving`), and
-the backlog is [cheap to send](../design/ranges.md) and [kept apart from the writes](../design/isolation.md). [Async is now cheaper](../design/async-cost.md), but the ratio is still 1.3 to 5 at half of the peak. The rest of this entry is the earlier attempt.
+the backlog is [cheap to send](../design/ranges.md) and [kept apart from the writes](../design/isolation.md). [A cheaper async mode](../design/async-cost.md) did not lower the ratio, which is still above 2 at 80% of the peak. The rest of this entry is the earlier attempt.
 
 **Attempt.** We let the source yield down to a rate that just finishes, and shrank its responses to match. Three primary nodes shared one core and three secondary nodes another,
 with 9,000 `payment-lifecycle` operations/s and a backlog of 820 MB. Other programs kept the load average between 30 and 139. Each ratio is one run: the median of the seconds' p99, relative to sync before the cut.

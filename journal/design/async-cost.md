@@ -3,7 +3,7 @@
 ## Problem
 
 [Isolation](isolation.md) ended with a primary node that used 0.92 of its core in async, before a catch-up had started. The aim was an async mode that is no dearer than sync,
-and a write p99 in catch-up below twice that of sync. **Async now costs about as much as sync at half of the peak. The factor of 2 is still not kept.**
+and a write p99 in catch-up below twice that of sync. **Both aims are missed.** Longer rounds made async as cheap as sync, but raised the p99, and were removed again. Commit cfd7cef1 has them.
 
 ## Method
 
@@ -33,12 +33,12 @@ The backlog itself is cheap. Part of the rise is the age of the store: the sync 
 
 | Change | What it gained by itself | Kept |
 |---|---|---|
-| Outside sync, rounds are 1 µs apart for each write of the last second, up to half of the usual p99 and 20 ms | Async took 0.73 to 0.80 cores instead of 0.90 to 0.91, and sync 0.81 to 0.86. That includes the next row, which is 0.01 there. The median write in async takes 7 to 12 ms instead of 4 to 5, and 9 to 12 in sync | Yes |
+| Outside sync, rounds are 1 µs apart for each write of the last second, up to half of the usual p99 and 20 ms | Async took 0.73 to 0.80 cores instead of 0.90 to 0.91, and sync 0.81 to 0.86. That includes the next row, which is 0.01 there. The median write in async takes 7 to 12 ms instead of 4 to 5, and 9 to 12 in sync | No |
 | Huge pages: each range is collapsed once, and outside sync for 1% of the time | 6.5% of the core to 0.5% in async on the loaded machine, and 1 to 5% to under 1% on the other | Yes |
 | The debt of a flush counts its progress | None that four runs could show: 1.7 to 1.9 without it, and 1.3 to 1.9 in the other variants. It keeps entries in memory for longer | Yes, for its lower peak rate |
 | The debt of a merge rises over 24 segments | The busiest second of merges had 10 to 15% instead of 16 to 22%, in different runs | Yes |
-| Collections follow the ends of checkpoints, whose entries become headroom. The buffers of a mode switch are dropped | A collection every 7 s instead of 5.5 to 6, and 19 to 25 MB to scan instead of 30 to 35. Sync has 8.5 MB | Yes |
-| `GOMAXPROCS` equals the usable processors during that marking | See below | Yes |
+| Collections follow the ends of checkpoints, whose entries become headroom. The buffers of a mode switch are dropped | A collection every 7 s instead of 5.5 to 6, and 19 to 25 MB to scan instead of 30 to 35. Sync has 8.5 MB | Only the dropping of buffers |
+| `GOMAXPROCS` equals the usable processors during that marking | See below | No |
 | A source yields after 64 KiB instead of 128, and before it encodes and compresses | Not measured alone | Yes |
 | No transfer moves to a follower while most sources are busy | 323 moves in 10 s instead of 2,406. With the moves, the backlog took 5 to 9% of the core instead of 2 to 5% | Yes |
 
@@ -122,7 +122,7 @@ The *variant* is cfd7cef1 without the longer rounds and without the collections 
 | Percent of the writes in sync | (21; 21) 19; 19; 19; 25 | 19; 19; 19 | 19; 19; 26 |
 | Failed operations | (444,573; 366,388) None | 42,574; 0; 0 | None |
 
-**The two changes save a tenth of a core in async, and raise the p99 of the catch-up in all six pairs.** These runs do not tell which of them does that.
+**The two changes save a tenth of a core in async, and raise the p99 of the catch-up in all six pairs.** These runs do not tell which of them does that, so both are removed.
 At 48,000 operations/s the variant is worse than the quiet runs of dc4230ee too, so a further change of version 6 has raised that p99.
 
 ## What stands in the way

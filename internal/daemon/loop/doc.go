@@ -19,7 +19,7 @@
 //   - It never writes the log, so that a hung disk stops no heartbeat.
 //
 // A client connection with less than one read for eight writes does not wake the loop. It is read when the next round
-// starts, which delays its reads by up to one round and its writes not at all. During a long iteration, a standby goroutine
+// starts, which delays its reads by up to 5 ms and its writes not at all. During a long iteration, a standby goroutine
 // serves the sockets, so pings are answered. From 10,000 gets a second, a node with at least four processors polls for 300
 // µs before its loop sleeps. That takes up to one processor. From 8,000 reads of such connections a second, each iteration
 // passes those reads to one other goroutine, and its responses to another.

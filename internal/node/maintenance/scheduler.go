@@ -59,9 +59,6 @@ func (s *Scheduler) IsLoaded() bool { return s.logRate >= loadedLogRate }
 // GetOptionalShare returns the fraction of its optional rate that work gets on a loaded node. It is 1 while writes are punctual.
 func (s *Scheduler) GetOptionalShare() float64 { return s.latency.punctual.getShare() }
 
-// GetUsualLatency returns the usual p99 of the node's writes, or zero if that is unknown.
-func (s *Scheduler) GetUsualLatency() time.Duration { return s.latency.baseline }
-
 // NewPacer returns the pacer of work that has optional rates of its own.
 func (s *Scheduler) NewPacer(rates Rates) *Pacer {
 	return &Pacer{Rates: rates, scheduler: s, optional: &bucket{}}

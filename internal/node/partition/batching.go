@@ -83,8 +83,7 @@ func (p *Partition) finishRound() {
 // getRoundInterval returns the least time from the last round to the next. Each frame costs two packets, a sync and three
 // wake-ups. Round trips include the wait for a processor at both ends, so nodes that are short of CPU use fewer frames.
 func (p *Partition) getRoundInterval() time.Duration {
-	interval := min(max(roundSyncFactor*p.log.GetSyncLatency(), p.round.networkInterval), max(p.contendedRoundInterval, maxRoundInterval))
-	return max(interval, p.outageRoundInterval)
+	return min(max(roundSyncFactor*p.log.GetSyncLatency(), p.round.networkInterval), max(p.contendedRoundInterval, maxRoundInterval))
 }
 
 // measureContention runs at every tick. If even the fastest peer of the site has a round trip of several milliseconds, that

@@ -59,8 +59,6 @@ type Partition struct {
 	hedges        hedgeQueue
 	// contendedRoundInterval is the result of measureContention.
 	contendedRoundInterval time.Duration
-	// outageRoundInterval is the result of computeOutageRoundInterval at the last tick.
-	outageRoundInterval time.Duration
 
 	replicaTable
 	stripeTable
@@ -121,7 +119,6 @@ func (p *Partition) RunTick(isFailingOver, isStarved bool) {
 	p.applyQueues.observeProgress(p.now)
 	p.expireStripes(p.now)
 	p.measureContention()
-	p.outageRoundInterval = computeOutageRoundInterval(p.identity.StateID.GetMode(), p.traffic.GetRecentWriteRate(), p.scheduler.GetUsualLatency())
 	p.repair.AdvanceRepairs()
 	p.saveDamagedReplicas()
 	p.advanceCopies()

@@ -32,7 +32,6 @@ type Counters struct {
 	windowStart   env.Instant
 	latencies     *hdrhistogram.Histogram // Microseconds.
 	lastLatencies []*controlpb.LatencyBucket
-	lastWriteRate int
 }
 
 // MakeCounters returns Counters without traffic.
@@ -61,15 +60,11 @@ func (c *Counters) HasRecentWrites() bool {
 // GetRecentLatencies returns the histogram of the last complete window. The slice is never modified.
 func (c *Counters) GetRecentLatencies() []*controlpb.LatencyBucket { return c.lastLatencies }
 
-// GetRecentWriteRate returns the writes per second of the last complete window.
-func (c *Counters) GetRecentWriteRate() int { return c.lastWriteRate }
-
 // RunTick starts the next window when the current one is complete.
 func (c *Counters) RunTick(now env.Instant) {
 	if now.Sub(c.windowStart) < latencyWindow {
 		return
 	}
-	c.lastWriteRate = int(float64(c.latencies.TotalCount()) / now.Sub(c.windowStart).Seconds())
 	c.windowStart = now
 	c.lastLatencies = nil
 	for _, bar := range c.latencies.Distribution() {
