@@ -235,3 +235,14 @@ func TestKnownIssueThrottledPartnersDelayTheirShards(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, c.throttlingPeriods[leader]) })
 	})
 }
+
+// A failover that needs the vote of a slow node waits for the catch-up of the entries that it has dropped.
+func TestKnownIssuePostponedFollowingLeavesVoterBehind(t *testing.T) {
+	runUnevenCluster(t, func(c *unevenCluster) {
+		_, slowNode := c.throttlePartners(t)
+		slowNode.DiskLatency = 200 * time.Millisecond
+		lag := c.runWithBacklog(slowNode, c.findFollowedShard(slowNode), 4*timing.MaxPostponedLag)
+		slowNode.DiskLatency = 0
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, lag, 2*timing.FailoverInterval) })
+	})
+}
