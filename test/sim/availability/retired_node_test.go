@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -61,8 +63,15 @@ func TestRemovedLearnerTakesNoVote(t *testing.T) {
 }
 
 // B still runs after its removal, but A and B are no majority that outlasts the removal of S.
+// From version.V6 on, B also learns of its removal when it asks its peers to renew its serving lease.
 func TestRemovedVoterDoesNotJustifyNextRemoval(t *testing.T) {
-	simtest.RunThirdVoterTest(t, sim.Options{}, func(c *sim.Cluster, layout simtest.ShardLayout) {
+	for name, versions := range map[string]version.Range{"newest version": {}, "version 5": {Min: version.V4, Max: version.V5}} {
+		t.Run(name, func(t *testing.T) { checkRemovalAfterRemovedVoter(t, versions) })
+	}
+}
+
+func checkRemovalAfterRemovedVoter(t *testing.T, versions version.Range) {
+	simtest.RunThirdVoterTest(t, sim.Options{Versions: versions}, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		b, s := layout[1], layout[2]
 		c.HasChangedNodes = true
 		c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
@@ -135,41 +144,79 @@ func TestResumedRetiredNodesServeNothing(t *testing.T) {
 		t.Run("reach "+name, func(t *testing.T) {
 			t.Parallel()
 			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
-				c.WaitUntilSettled()
-				c.AllowsRebuilds = true
-				c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
-				simtest.WaitForState(c, 2)
-				simtest.RunPuts(c, 1)
-				layout := c.GetLayout(0)
-				retired := layout[:topology.SlotSecondaryVoter]
-				for _, p := range retired {
-					p.Pause()
-				}
-				c.RunFor(3 * time.Second)
-				_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(retired[0].Spec.Name, retired[1].Spec.Name))
-				require.NoError(t, err)
-				c.RunFor(time.Minute)
-				simtest.RunPuts(c, 1)
-				defer c.Network.Block(c.SelectProcesses(func(p *sim.Process) bool { return isUnreachable(p, retired) }), retired)()
-				for _, p := range retired {
-					p.Resume()
-				}
-				var attempts []*sim.Attempt
-				for delay := 100 * time.Microsecond; delay < 2*time.Second && retired[0].IsRunning(); delay += delay / 2 {
-					attempts = append(attempts, c.StartAttempt(retired[0], c.NewPut(0, 1), nil), c.StartAttempt(retired[0], c.NewGet(0, 0), nil))
-					c.RunFor(delay)
-				}
-				require.NotEmpty(t, attempts)
-				for _, attempt := range attempts {
-					require.False(t, attempt.Response != nil && attempt.Response.Code == command.CodeOK, "operation=%s", attempt.Operation)
-				}
+				checkResumedRetiredNodes(c, t, [base.SiteCount]int{}, isUnreachable)
 			})
 		})
 	}
 }
 
+// The retired nodes are 8 of 14, and so renew each other's serving lease. They are no majority of the secondary site,
+// and none of them is informed after its pause.
+func TestResumedRetiredMajorityServesNothing(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 7, ShardCount: 1}, func(c *sim.Cluster) {
+		checkResumedRetiredNodes(c, t, [base.SiteCount]int{3, 3}, func(p *sim.Process, retired []*sim.Process) bool {
+			return !slices.Contains(retired, p)
+		})
+	})
+}
+
+// checkResumedRetiredNodes pauses and retires both primary replicas, and spareCounts[site] nodes without a replica in each site.
+// It requires that the earlier leader serves no request after they resume.
+func checkResumedRetiredNodes(
+	c *sim.Cluster, t *testing.T, spareCounts [base.SiteCount]int, isUnreachable func(p *sim.Process, retired []*sim.Process) bool,
+) {
+	c.WaitUntilSettled()
+	c.AllowsRebuilds = true
+	c.RunAdmin(&twinkvv1.SetMaintenanceRequest{Enabled: true})
+	simtest.WaitForState(c, 2)
+	simtest.RunPuts(c, 1)
+	layout := c.GetLayout(0)
+	retired := slices.Clone(layout[:topology.SlotSecondaryVoter])
+	for site, spareCount := range spareCounts {
+		spares := slices.DeleteFunc(slices.Clone(c.GetSiteNodes(base.SiteID(site))), func(p *sim.Process) bool { return slices.Contains(layout[:], p) })
+		retired = append(retired, spares[:spareCount]...)
+	}
+	var names []string
+	for _, p := range retired {
+		names = append(names, p.Spec.Name)
+		p.Pause()
+	}
+	c.RunFor(3 * time.Second)
+	_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(names...))
+	require.NoError(t, err)
+	c.RunFor(time.Minute)
+	put := c.SubmitAttempt(c.GetLayout(0)[0], c.NewPut(0, 1)) // A client could select only paused nodes.
+	simtest.WaitForResponse(c, put)
+	require.Equal(t, command.CodeOK, put.Response.Code)
+	defer c.Network.Block(c.SelectProcesses(func(p *sim.Process) bool { return isUnreachable(p, retired) }), retired)()
+	for _, p := range retired {
+		p.Resume()
+	}
+	var attempts []*sim.Attempt
+	for delay := 100 * time.Microsecond; delay < 2*time.Second && retired[0].IsRunning(); delay += delay / 2 {
+		attempts = append(attempts, c.StartAttempt(retired[0], c.NewPut(0, 1), nil), c.StartAttempt(retired[0], c.NewGet(0, 0), nil))
+		c.RunFor(delay)
+	}
+	require.NotEmpty(t, attempts)
+	for _, attempt := range attempts {
+		require.False(t, attempt.Response != nil && attempt.Response.Code == command.CodeOK, "operation=%s", attempt.Operation)
+	}
+}
+
 // The retired nodes were only cut off, so no pause makes them doubt their admission.
+// Either a heartbeat or the answer to a request for a serving lease tells them of their retirement.
 func TestPeersStopRetiredNodesThatNeverPaused(t *testing.T) {
+	for name, filter := range map[string]func(*sim.Frame) bool{
+		"all frames":      nil,
+		"only heartbeats": func(frame *sim.Frame) bool { return frame.Header.Kind == wire.KindHeartbeat },
+	} {
+		t.Run(name, func(t *testing.T) { checkRetirementNotice(t, filter) })
+	}
+}
+
+// checkRetirementNotice applies filter, which may be nil, to the frames that the retired nodes receive from other nodes.
+func checkRetirementNotice(t *testing.T, filter func(*sim.Frame) bool) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -188,6 +235,9 @@ func TestPeersStopRetiredNodesThatNeverPaused(t *testing.T) {
 		require.NoError(t, err)
 		c.RunFor(5 * time.Second)
 		require.True(t, retired[0].GetNode().IsServing())
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return filter == nil || slices.Contains(retired, frame.From) || !slices.Contains(retired, frame.To) || filter(frame)
+		}
 		reconnectNodes()
 		c.WaitUntil("the notice", 5*time.Second, func() bool { return !retired[0].GetNode().IsServing() })
 	})
