@@ -114,6 +114,46 @@ func TestNodeOfOutdatedThirdVoterHostsSecondVoter(t *testing.T) {
 	}
 }
 
+// The second voter follows the new leader for a while before it gets the entries that it lacks. If it began to copy the data
+// meanwhile, it would pull only an image, which the leader cannot supply before their first commit.
+func TestLaggingSecondVoterPullsEntriesBeforeData(t *testing.T) {
+	t.Parallel()
+	const catchUpDelay = 2 * time.Second
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.AllowsRebuilds = true
+		c.WaitUntilSettled()
+		simtest.PreventOptionalCopies(c)
+		layout, heal := c.GetLayout(0), simtest.CutLinkUntilAsync(c)
+		thirdVoter := simtest.WaitForThirdVoter(c)
+		id := thirdVoter.GetGroup(0).GetID()
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.To != thirdVoter || frame.Header.Kind != wire.KindShardMessages
+		}
+		simtest.RunPuts(c, 50)
+		heal()
+		c.WaitUntil("the removal of the third voter", time.Minute, func() bool { return simtest.GetLeaderConfig(c).FindMember(id) == nil })
+		deadNodes := simtest.HoldDownNodes(layout[topology.SlotLeader], layout[topology.SlotSecondaryVoter])
+		c.RunFor(2 * time.Second)
+		var firstCatchUpAt time.Duration
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			if frame.To != thirdVoter || frame.Header.Kind != wire.KindCatchUp {
+				return true
+			}
+			if firstCatchUpAt == 0 {
+				firstCatchUpAt = c.GetTime()
+				group := thirdVoter.GetGroup(0)
+				require.NotZero(t, group.GetLeader(), "a log-only replica without a leader starts no copy")
+				require.Less(t, group.GetAppliedMeta().Term, base.MakeRecoveryTerm(1))
+			}
+			return c.GetTime() >= firstCatchUpAt+catchUpDelay
+		}
+		simtest.RecoverShards(c, t, deadNodes)
+		c.Network.CutLink()
+		requireWriteOnTwoPrimaryDisks(c, t)
+		require.NotZero(t, firstCatchUpAt, "the second voter must need a catch-up")
+	})
+}
+
 // Two voters die while a primary replica moves. Its successor has the data but no vote, and no other primary node is left.
 func TestPrimaryLearnerBecomesSecondVoter(t *testing.T) {
 	t.Parallel()

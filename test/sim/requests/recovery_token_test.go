@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
@@ -71,7 +73,12 @@ func TestLeaderWithOutdatedTopologyKeepsTokenRejection(t *testing.T) {
 			runWithBystanderShard(t, func(c *sim.Cluster, bystander base.ShardID) {
 				layout, write, before := c.GetLayout(bystander), makeEmptyDelete(c, bystander, "id"), makeTokenCondition(fetchToken(c, 0))
 				c.Network.Filter = func(frame *sim.Frame) bool {
-					return !slices.Contains(layout[1:3], frame.To) || frame.Header.Kind != wire.KindControl
+					if !slices.Contains(layout[1:3], frame.To) || frame.Header.Kind != wire.KindControl {
+						return true
+					}
+					var envelope controlpb.Envelope
+					require.NoError(t, proto.Unmarshal(frame.Payload, &envelope))
+					return envelope.Query != nil || envelope.Answer != nil // Its peers renew its serving lease.
 				}
 				recoverFromSecondarySite(c, t)
 				c.RunFor(time.Second)
@@ -85,6 +92,9 @@ func TestLeaderWithOutdatedTopologyKeepsTokenRejection(t *testing.T) {
 				}
 				require.Equal(t, before.Token, delayed.RecoveryToken, "the node must lack the recovery")
 				require.Equal(t, command.CodeNotServing, delayed.Code)
+				unconditional := sendWithClaim(c, makeEmptyDelete(c, bystander, "unconditional"), bystander, recoverytoken.Claim{Token: before.Token})
+				require.Equal(t, command.CodeOK, unconditional.Code, "the node must hold a serving lease, so that only the token causes the refusal")
+				require.Equal(t, before.Token, unconditional.RecoveryToken)
 				c.Network.Filter = nil
 				c.RestoreSite(simtest.East)
 			})
