@@ -154,6 +154,9 @@ func (a *Agent) tryPeerAdmission(identity *Identity) error {
 	}
 	a.options.Logger.Warn("no controller leader answers, so the node serves on the evidence of its peers", "answer_count", len(answers))
 	a.host.ReceiveDiskDirective(&controlpb.DiskDirective{RetiredStores: a.controlCopy.saved.ListRetiredStores()})
+	for _, answer := range answers {
+		a.adoptQuorumSize(identity, answer.StateAnswer)
+	}
 	a.peers.round = nil
 	return a.acceptAdmission(header, &controlpb.Admission{StoreSerial: uint32(identity.Store.GetStoreSerial())})
 }

@@ -61,9 +61,7 @@ func (a *Agent) renewLeaseFromPeers(identity *Identity, answer *controlpb.StateA
 		return
 	}
 	a.lease.extendUntil(round.StartedAt.Add(time.Duration(answer.ServingLeaseNs)))
-	if a.lease.grantExpiresAt == 0 {
-		a.lease.quorumSize = max(a.lease.quorumSize, int(answer.QuorumSize))
-	}
+	a.adoptQuorumSize(identity, answer)
 	intactCount := 1
 	for _, other := range round.ListAnswers() {
 		if a.isFromIntactStore(other) {
@@ -72,6 +70,13 @@ func (a *Agent) renewLeaseFromPeers(identity *Identity, answer *controlpb.StateA
 	}
 	if a.lease.quorumSize != 0 && intactCount >= a.lease.quorumSize || a.hasSiteMajorities(identity, a.topology, a.controlCopy.saved) {
 		a.lease.extendUntil(round.StartedAt.Add(timing.ServingLeaseDuration))
+	}
+}
+
+// adoptQuorumSize raises the quorum size to that of answer, unless this process has had a grant.
+func (a *Agent) adoptQuorumSize(identity *Identity, answer *controlpb.StateAnswer) {
+	if a.lease.grantExpiresAt == 0 && answer.RecipientStore == uint32(identity.Store) {
+		a.lease.quorumSize = max(a.lease.quorumSize, int(answer.QuorumSize))
 	}
 }
 

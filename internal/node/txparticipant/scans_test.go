@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 type testScan struct {
@@ -130,4 +132,26 @@ func TestScanOfQueueHeadEndsBesideDeletesInKeyOrder(t *testing.T) {
 	scan.page = makePage(true, "a3")
 	require.True(t, s.FinishLookup(scan))
 	require.Equal(t, []uint64{30}, s.takeVotes())
+}
+
+// The attempt with priority 40 stays undecided, and no page of the scan covers its key.
+func TestKnownIssueScanOfQueueHeadWaitsForIntentBeyondPage(t *testing.T) {
+	s, scan := newTestShard(t), newTestScan("", command.ScanScope{})
+	s.writtenKeys, scan.query.Limit = map[transaction.Priority]string{10: "a1", 20: "a2", 40: "a9"}, 1
+	require.Equal(t, []uint64{40}, s.applyStep(transaction.StepPrepare, 40))
+	require.Equal(t, []uint64{10}, s.applyStep(transaction.StepPrepare, 10))
+	require.True(t, s.AdmitRead(scan))
+	scan.page = makePage(true, "a1")
+	require.False(t, s.FinishLookup(scan))
+
+	require.Equal(t, []uint64{20}, s.applyStep(transaction.StepPrepare, 20))
+	s.applyStep(transaction.StepResolve, 10)
+	require.Equal(t, 1, scan.lookupCount, "the first hold has only the page")
+	scan.page = makePage(true, "a2")
+	require.False(t, s.FinishLookup(scan))
+
+	s.applyStep(transaction.StepResolve, 20)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 2, scan.lookupCount) })
+	s.applyStep(transaction.StepResolve, 40)
+	require.Equal(t, 2, scan.lookupCount)
 }

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -193,6 +195,32 @@ func TestReplicaThatLagsAtFinalizationStoresSameRemovedValues(t *testing.T) {
 	log.completeRemoval(leader)
 	log.applyTo(follower)
 	require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2))
+}
+
+// The follower keeps no short intermediate value of a recorded command, but the leader's history of version.V5 refers to it.
+func TestKnownIssueReplicaThatLagsAtFinalizationLacksShortValue(t *testing.T) {
+	key, addition := []byte("a"), &command.Addition{Amount: 1, Max: 100}
+	var entries []raft.Entry
+	for index, writes := range [][]command.Write{
+		{{Key: []byte("counter"), Add: addition}},
+		{{Key: key, Value: []byte("1")}, {Key: []byte("b"), Value: []byte("2")}},
+		{{Key: key, Add: addition}},
+	} {
+		data := command.AppendCommand(nil, &command.Command{Writes: writes})
+		entries = append(entries, raft.Entry{Index: base.LogIndex(index + 1), Term: 1, Epoch: 1, Data: data})
+	}
+	leader, follower := buildVersionedStore(t, version.V5, entries), buildVersionedStore(t, version.V6, entries)
+	currentFollower := buildVersionedStore(t, version.V5, entries)
+	leader.RaiseVersion(version.V6)
+	currentFollower.RaiseVersion(version.V6)
+	log := startRemoval(t, entries, 1)
+	log.completeRemoval(leader)
+	log.applyTo(currentFollower)
+	_, err := log.tryApply(follower)
+	if err != nil {
+		require.ErrorIs(t, err, ErrCorrupt)
+	}
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
 // A replica that lacks a value fails, and continues from an image.

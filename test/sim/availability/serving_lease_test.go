@@ -183,6 +183,28 @@ func TestRestartedNodesLearnQuorumSizeFromPeers(t *testing.T) {
 	})
 }
 
+// The last node restarts after the admission of the first one, and before that one first renews its lease.
+func TestNodeLearnsQuorumSizeAtPeerAdmission(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		startAsyncMaintenance(c)
+		simtest.HoldDownNodes(c.SelectProcesses(func(p *sim.Process) bool { return p.Spec.Role == topology.RoleController })...)
+		c.RunFor(2 * timing.ControllerAbsentAfter)
+		layout := c.GetLayout(0)
+		for _, p := range c.GetNodes() {
+			p.Kill()
+			p.Start()
+			c.RunFor(timing.ControllerAbsentAfter * 3 / 10)
+		}
+		c.RunFor(2 * timing.ControllerAbsentAfter)
+		require.Equal(t, command.CodeOK, simtest.RunSingleAttempt(c, c.NewPut(0, 1)).Response.Code)
+		simtest.HoldDownNodes(layout[2:]...)
+		c.RunFor(2 * timing.ServingLeaseDuration)
+		requireContinuousService(c, t)
+	})
+}
+
 // The last grant to the isolated nodes named two nodes as a quorum, because the controllers then heard only three.
 func TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize(t *testing.T) {
 	t.Parallel()
