@@ -205,6 +205,23 @@ func TestNodeLearnsQuorumSizeAtPeerAdmission(t *testing.T) {
 	})
 }
 
+// Every node restarts before the first one queries its peers, so no answer has the layouts that an admission needs.
+func TestKnownIssueSimultaneousRestartNeedsControllers(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.HoldDownNodes(c.SelectProcesses(func(p *sim.Process) bool { return p.Spec.Role == topology.RoleController })...)
+		c.RunFor(2 * timing.ControllerAbsentAfter)
+		require.NotNil(t, c.FindLeader(0))
+		for _, p := range c.GetNodes() {
+			p.Kill()
+			p.Start()
+		}
+		c.RunFor(time.Minute)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, c.FindLeader(0)) })
+	})
+}
+
 // The last grant to the isolated nodes named two nodes as a quorum, because the controllers then heard only three.
 func TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize(t *testing.T) {
 	t.Parallel()
