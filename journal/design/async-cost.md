@@ -125,6 +125,19 @@ The *variant* is cfd7cef1 without the longer rounds and without the collections 
 **The two changes save a tenth of a core in async, and raise the p99 of the catch-up in all six pairs.** These runs do not tell which of them does that, so both are removed.
 At 48,000 operations/s the variant is worse than the quiet runs of dc4230ee too, so a further change of version 6 has raised that p99.
 
+A further series looked for that change, with a cut of 25 s. The host overloaded its first round, in which all builds had ratios of 1.3 to 5.2 and refused writes. These are the other two rounds. In each, the first two rows ran side by side, and then the other four.
+
+| Build at 48,000 operations/s | p99 in sync, ms | Ratio in catch-up |
+|---|---|---|
+| dc4230ee, twice in each round | 58, 70; 66, 57 | 4.62, 3.29; 2.18, 3.12 |
+| The variant, twice. It refused 16,135 and 55,927 operations in the first of these rounds | 71, 59; 58, 68 | 3.96, 8.23; 4.43, 3.28 |
+| Without the even pace of flushes and merges, and the source's extra yields | 87; 66 | 4.04; 2.39 |
+| Without the larger chunks, the moves and the spare rate of a catch-up | 181; 47 | 1.92; 1.42 |
+| Without throttling verdicts and postponed following | 87; 46 | 3.46; 2.36 |
+| Without all of those | 88; 64 | 2.90; 1.75 |
+
+The regression repeats, and its cause is not proven. The catch-up's changes are the best lead, but without them a slow source holds back sync again, so they stay. The larger chunks are the next one to test alone.
+
 ## What stands in the way
 
 - **At 80% of the peak the core is full.** Sync takes 0.92 to 0.95 of it. Longer rounds return 10 points of socket work, and the archive, the merges, the third voter and the backlog take them again.
