@@ -41,6 +41,7 @@ A node that loses all contact cannot tell a partition from the loss of its peers
 **Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories`, `TestStoppedPrimaryNodeIsNoWitnessOfCopies` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
 
 **The checker.** `TestRandomPromotions`, seed 21, rejected the new refusal. The simulation now counts the disks as unproven if every survivor had such a stop. That accepts the cost below, so it must go when that known issue is fixed.
+A model-labelled review found it wider than the rule of the product: it ignores the stop time, the order of stop and fence, and the cluster version, and it reads the watermark. That is open.
 
 **Cost.** After such a stop of all secondary nodes before the fence, `no-data-loss` needs a node that outlasted the stop time, or `--confirm-disks-intact`.
 After a multi-tag transaction, a plain `dr promote` then refuses. It advised only `--confirm-data-loss`, and now names the other flag first (`TestRefusalAfterRestartOfAllSurvivorsNamesDiskConfirmation`).

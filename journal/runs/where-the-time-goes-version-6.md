@@ -14,7 +14,8 @@ There were two runs on different machines, of 442095aa and of 004bf543, and each
 Both had the longer rounds of async, and the second the timed collections, which were [removed afterwards](../design/async-cost.md). Only the second had the verdict from steal time, the short probe and the unordered export.
 
 Every answer was checked, except that the first run checked only the values above 250,000 writes/s. All keys were read back at 60,000 writes/s, in the disaster, and in the second run at 250,000.
-No answer was wrong. The disasters lost only writes of the reported state, and every balance equalled the sum of the payments that remained.
+No answer was wrong outside the disasters. In those, the load generator, which assumes no loss, counted 273,058 and 322,410 keys as wrong. `bench verify` with the reported state ID then found no wrong answer,
+and missing writes of only that state. The transfers were checked as if each outcome were unknown: every balance equalled the sum of the payments that remained.
 
 ## Results
 
@@ -33,7 +34,7 @@ No answer was wrong. The disasters lost only writes of the reported state, and e
 | The primary site dies 10 s into a catch-up, at 200,000 writes and 24,000 transfers a second. From the fence to the first write | 16.5 s | 7.9; 6.2 s | 3.3 s | 8.1, 9.6, 11.2 s; 7.1, 7.1, 8.3 s | The fence waits 2.6 s for the silent site, and the survey takes 1.5 s |
 | From that fence to the last failed request | Over 63 s, with 5.6 million removed writes | **22; 28 s**, with 3.8; 8.5 million removed keys | 3.3 s | Second run: 22, 24, 29 s | The machines were 16 to 23% idle, with the removal, the third voters and 10 s of waiting requests. In the second run the consistent point had not advanced since the heal |
 | The export | 170 s for 7.4 GB | **42 s for 4.3 GB; 70 s for 9.7 GB** | 9; 19 s | | It starts after the last removal. In the second run the operator's machine, which also generated load, was 24% idle |
-| An ordered scan beside transfers with one large tag, in the outage | 3,000 to 4,000 keys/s | **10,500; 13,400** | | | [About 40 sequential steps](../design/ordered-scans.md), most of which wait for the slowest node |
+| An ordered scan beside transfers with one large tag, in the outage | 3,000 to 4,000 keys/s | **10,500; 13,300** | | | [About 40 sequential steps](../design/ordered-scans.md), most of which wait for the slowest node |
 
 In the second run, 34,740 operations failed at 250,000/s, all at one client that had lost 61 to 71% of its time. In the first, one primary node [refused 58,314 writes](../design/throttled-nodes.md#steal-time) in the outage before the disaster.
 The cut, the catch-up and the drops left 55% and 45% of the writes at 250,000/s in sync.
@@ -54,7 +55,7 @@ The second run's means. The four stages are those of a write at its leader, in m
 | The promotion's survey | Promoted | 9% | 10% | 14% | 16% | 51% | 14% | 0.50 s | | | | |
 | Its first 10 s of writes | Promoted | 35% | 16% | 22% | 12% | 16% | 24% | 1.9 s | 11 | 19 | 59 | 52 |
 
-At 250,000/s the 30 receivers together waited 629 s for the link's budget, 119 s for a remote source and 15 s for their own storage, and the sources waited 135 s for their pacers. At 60,000/s those were 105, 3, 1 and 0.4 s.
+At 250,000/s the 30 receivers together waited 629 s for the link's budget, 605 s for a source in their own site, 119 s for a remote source and 15 s for their own storage, and the sources waited 135 s for their pacers. At 60,000/s those were 105, 83, 3, 1 and 0.4 s.
 
 **A catch-up now waits for the link's budget. What remains is the tail of slow machines, above all of two that share shards, and the CPU time of a large removal.**
 
@@ -63,18 +64,18 @@ At 250,000/s the 30 receivers together waited 629 s for the link's budget, 119 s
 | Offered | Result |
 |---|---|
 | 570,000 writes/s for 25 s | 32,560 refusals; none. The p99 was 277; 563 ms |
-| 810,000 writes/s for 25; 20 s | The clients fell up to 11 s behind their schedule, and 1,041; 9,698 operations failed. The primary site was 39 to 42% idle, so this found the limit of the clients |
-| 30,000 writes/s of 64 KiB on the promoted site, second run | The disks filled in about a minute, and puts were then refused as `disk_full`. Before that, about 8% were refused as `overloaded` or timed out. No node ended and no answer was wrong, and 2,180 shards were left unprotected |
+| 810,000 writes/s for 25; 20 s | The clients fell up to 11 s behind their schedule, and 1,041; 9,698 operations failed. Whether the clients or the nodes were the limit was not established |
+| 30,000 writes/s of 64 KiB on the promoted site, second run | The disks filled in about a minute, and puts were then refused as `disk_full`. Before that, about 10% were refused as `overloaded` or timed out. No node ended and no answer was wrong, and 2,180 shards were left unprotected |
 
 The slow partners, the catch-up's p99 and the scan rate are [known issues](../../README.md#known-issues).
 
 ## Twelve machines
 
-Six and six servers took 50,000 writes/s on 4,000 shards, with the same faults. The hosts withheld 17 to 22% of the primary site's time from bab4b0f5, and 2 to 5% from 85cd3a98 with the first changes, so the two do not rank the builds.
+Six and six servers took 50,000 writes/s on 4,000 shards, with the same faults. The hosts withheld 16 to 22% of the primary site's time from bab4b0f5, and 2 to 5% from 85cd3a98 with the first changes, so the two do not rank the builds.
 
 | | bab4b0f5 | 85cd3a98 |
 |---|---|---|
 | Heal to sync | 89 s | 23 s |
 | Two drops | 4.2 and 5.8 s, from [repeated backlogs](../bugs/pre-votes-repeat-backlog.md) | 3.6 and 3.5 s |
 | One node is paused for 70% of the time | 62,906 refusals | None |
-| The primary site dies 22 s after the heal | Requests failed for 45 s, and the export of 2.5 GB took 89 s | The cluster was in sync again, and nothing was removed |
+| The primary site dies 22 s after the heal, at 40,000 writes/s | Requests failed for 45 s, and the export of 2.5 GB took 89 s | The cluster was in sync again, and nothing was removed. 20,192 requests failed |

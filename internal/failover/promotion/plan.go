@@ -62,8 +62,9 @@ func buildPlan(
 	report.StateId, report.SkippedStateIds = uint64(firstStateID), controlpb.EncodeStateIDGaps(next.StateIDGaps)
 	report.Operator, report.PlannedAt, report.Fence = c.Operator, timestamppb.New(c.GetWallTime()), fence
 	report.MissingNodes = view.ListMissing(site, survivors)
-	if report.Refusals, err = options.collectRefusals(checkFeedCoverage(view, survivors, assessment, report, options)); err != nil {
-		return nil, options.adviseDiskConfirmation(err, report)
+	feedRefusal := options.adviseDiskConfirmation(checkFeedCoverage(view, survivors, assessment, report, options), report)
+	if report.Refusals, err = options.collectRefusals(feedRefusal); err != nil {
+		return nil, err
 	}
 	planner := consistencyPlanner{coordinator: c, view: view, survivors: survivors, assessment: assessment, report: report, options: options}
 	if err := planner.planConsistency(choices); err != nil {

@@ -235,7 +235,9 @@ func TestLargeShardIsReadConcurrentlyFromAllReplicas(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, makePieces(0, partCount, partCount), site.exported)
 		require.Equal(t, []int{partCount / 2, partCount / 2}, []int{site.nodes[0].partCount, site.nodes[1].partCount})
-		require.Equal(t, partCount/(2*maxNodeRequestCount)*time.Millisecond, time.Since(start))
+		// The order of goroutines that are due at one instant is random, and can leave a node's slot unused for a round.
+		const idealDuration = partCount / (2 * maxNodeRequestCount) * time.Millisecond
+		require.InEpsilon(t, idealDuration, time.Since(start), 0.1)
 	})
 }
 

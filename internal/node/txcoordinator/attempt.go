@@ -67,6 +67,9 @@ func (a *attempt) findPart(shard base.ShardID) *part {
 
 // addAttempt returns a new attempt of r, which has no phase yet.
 func (r *request) addAttempt() *attempt {
+	if r.firstExpiresAt.Sub(r.coordinator.host.GetInstant()) <= 2*maxRecentAge {
+		r.coordinator.isFullCheck = true // The usual check skips recent attempts, and would miss the deadline of this request.
+	}
 	c := r.coordinator
 	a := &attempt{coordinator: c, home: r.home, id: transaction.AttemptID{Home: r.home.GetShard(), Term: r.home.GetTerm()}, request: r}
 	parts := slices.Grow(a.inlineParts[:0], len(r.parts))

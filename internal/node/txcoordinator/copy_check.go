@@ -24,7 +24,7 @@ type checkedResult struct {
 
 // startCopyCheck takes call from r, which may end before the check does.
 func (r *request) startCopyCheck(call Call, result checkedResult) {
-	a := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: []Call{call}}).addAttempt()
+	a := (&request{coordinator: r.coordinator, home: r.home, parts: r.parts, calls: []Call{call}, firstExpiresAt: r.firstExpiresAt}).addAttempt()
 	a.checkedResult = &result
 	a.beginPhase(stepCopyCheck, a.parts[1:])
 	a.sendBurst()

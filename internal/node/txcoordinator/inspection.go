@@ -85,7 +85,7 @@ func (r *request) needsInspection(checked *checkedResult) bool {
 func (r *request) startInspection(calls []Call, checked checkedResult) {
 	inspecting := &request{
 		coordinator: r.coordinator, home: r.home, parts: r.parts, calls: slices.Clone(calls),
-		retryRule: r.retryRule, rewoundCommitEpoch: r.rewoundCommitEpoch,
+		retryRule: r.retryRule, rewoundCommitEpoch: r.rewoundCommitEpoch, firstExpiresAt: r.firstExpiresAt,
 	}
 	a, result := inspecting.addAttempt(), &checked.result
 	a.checkedResult, a.inspections = &checked, make([]transaction.Inspection, len(r.parts))

@@ -46,6 +46,8 @@ type request struct {
 	// expiresAt ends the wait for votes. It does not depend on the timeouts of the calls, which may be too short for any attempt.
 	expiresAt   env.Instant
 	voteTimeout time.Duration
+	// firstExpiresAt is the first value of expiresAt, near which the first call must be answered. Zero means unknown.
+	firstExpiresAt env.Instant
 	// mayBeRevived is set once an attempt has been aborted that may have all votes in the logs of the other site.
 	mayBeRevived bool
 	// retryRule is that of the steps of the next attempt.
@@ -131,6 +133,7 @@ func (c *Coordinator) findRequest(home Home, requestID []byte) *request {
 // addRequest retains requestID.
 func (c *Coordinator) addRequest(home Home, requestID []byte, fingerprint uint64, priority transaction.Priority) *request {
 	r := &request{coordinator: c, home: home, requestID: requestID, fingerprint: fingerprint, priority: priority, voteTimeout: initialVoteTimeout}
+	r.firstExpiresAt = c.host.GetInstant().Add(c.host.GetMaxWriteStall())
 	if r.calls = r.inlineCalls[:0]; len(requestID) > 0 {
 		r.key = hashRequestID(home, requestID)
 		c.requests[r.key] = r
