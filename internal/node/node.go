@@ -211,7 +211,6 @@ func (n *Node) runTick() {
 	// After a neighbor's failure, writes may wait for a learner swap or a mode switch.
 	isFailingOver := n.peers.detector.HasRecentFailure(n.now, n.settings.MaxWriteStall)
 	n.partition.ObserveSuspicion(n.peers.detector.HasSuspectedDataPath(n.now))
-	n.partition.ObserveUnreachableNeighbor(n.peers.detector.HasUnreachableNeighbor())
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
 	n.advanceStop()
 	n.maintainLog()

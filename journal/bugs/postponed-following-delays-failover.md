@@ -7,13 +7,13 @@
 **Cause.** A slow node with a backlog dropped the entries that no client waited for, for as long as the backlog lasted. A failover that needed its vote waited for the catch-up of all of them.
 It also resumed dropping them once a failure was older than `max_write_stall`, although the node was still dead.
 
-**Fix.** It postpones for at most `timing.MaxPostponedLag` (3 s) after its replicas were last current, and not at all while a neighbor is unreachable.
+**Fix.** The postponement is removed. A first fix bounded it to 3 s, which did not end the symptom at pauses of 95% and 14,000 writes/s, and left it little effect.
 
-**Test.** `TestUnreachableNeighborEndsPostponedFollowing`, and in the simulation `TestPostponedFollowingHasBoundedLag` (a lag of 3.25 s instead of 10 s) and `TestNodeFailsWhileFollowingIsPostponed`.
+**Test.** In the simulation, `TestSlowNodeWithBacklogKeepsFollowing` (the bounded version lagged by 3.25 s) and `TestNodeFailsBesideSlowNodeWithBacklog`.
 
-**Cost.** Postponing now relieves two throttled partners only for 3 s at a time, so a lasting overload refuses more of their writes. A node that is too slow to follow at all still falls behind.
+**Cost.** Two throttled partners keep the work of following, so an overload can refuse more of their writes. The case for which the postponement was built has not been measured without it.
 
-**Still open.** The bound does not end the symptom at pauses of 95% and 14,000 writes/s. These runs shared a busy machine, whose load was lower in the last two rows.
+These runs shared a busy machine, whose load was lower in the last two rows.
 
 | | Shards without a majority after 5 s | Longest stall, s | Failed writes |
 |---|---|---|---|
@@ -22,5 +22,4 @@ It also resumed dropping them once a failure was older than `max_write_stall`, a
 | No postponing | 0 | 7.8 | 132,870 |
 | Before the handover design | 0 | 10.1 | 162,214 |
 
-In the run with 75, a slow node also declared its network stalled for 6 s. Catch-up probably costs such a node more than following does; that was not traced. Removing the postponement is the next step,
-once the case for which it was built has been measured without it. `TestKnownIssuePostponedFollowingLeavesVoterBehind` shows the remaining lag.
+In the run with 75, a slow node also declared its network stalled for 6 s. Catch-up probably costs such a node more than following does; that was not traced.

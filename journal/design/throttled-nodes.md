@@ -60,9 +60,7 @@ Two of three primary nodes at 30%, with 50,000 writes/s for 8 or 12 s. The chang
 | **It also pauses its catch-up, and returns a slow partner's own leaderships** | 0; 0; 0 | 1.1; 4.1; 3.2 |
 
 The long stalls followed a handover to the partner just before that partner's own verdict. A node therefore waits for a heartbeat of its successor that answers its verdict.
-While it drops entries, the shards that it follows have three current copies. They commit as before, because a frame that a commit waits for is never dropped.
-It does so only in sync and while every neighbor is reachable. Otherwise each of the two can need the other for a majority, and neither would resume its catch-up.
-It also stops 3 s after its replicas were last current, because [an unbounded lag delayed failovers](../bugs/postponed-following-delays-failover.md). The measurements here precede that bound.
+Dropping entries and pausing the catch-up are removed, because [the lag delayed failovers](../bugs/postponed-following-delays-failover.md). The measurements here precede that removal.
 
 ## Result
 

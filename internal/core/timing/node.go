@@ -56,9 +56,6 @@ const (
 	MaxThrottlingHold        = 8 * MaxSlownessHold
 	// SlowHandoverTimeout is how long a node that has become slow expects its handover to shorten its queue.
 	SlowHandoverTimeout = 3 * FailoverInterval
-	// MaxPostponedLag is how long after its replicas were last current a slow node may postpone following. A failover
-	// that needs its vote waits for the catch-up of that lag.
-	MaxPostponedLag = 3 * FailoverInterval
 	// AbsentAfter is how long a peer must be unreachable before its learners are suspended. The elections that
 	// its failure causes come first.
 	AbsentAfter = 2 * FailoverInterval

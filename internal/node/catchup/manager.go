@@ -175,9 +175,6 @@ func (m *Manager) Start(shard base.ShardID) { m.puller.addTransfer(shard) }
 // IsPulling reports whether the local replica of shard is catching up.
 func (m *Manager) IsPulling(shard base.ShardID) bool { return m.puller.transfersByShard[shard] != nil }
 
-// IsIdle reports whether no local replica is catching up.
-func (m *Manager) IsIdle() bool { return len(m.puller.transfersByShard) == 0 }
-
 // Cancel ends the transfer of a replica that is being removed. The Manager makes no further Host
 // call for that transfer, FinishInstall included.
 func (m *Manager) Cancel(shard base.ShardID) {

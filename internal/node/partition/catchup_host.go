@@ -30,7 +30,7 @@ func (h catchUpHost) SubmitFlush(finish func())           { h.flushStore(finish)
 // IsBackpressured holds long before the node refuses foreground entries, which must not wait behind
 // a backlog that catch-up has queued.
 func (h catchUpHost) IsBackpressured() bool {
-	return h.isBackpressured() || h.postponesFollowing || h.log.GetBacklogCount() > 1 || h.store.IsBufferFull() ||
+	return h.isBackpressured() || h.log.GetBacklogCount() > 1 || h.store.IsBufferFull() ||
 		slices.ContainsFunc(h.applyQueues, func(q *applyQueue) bool { return q.next.size > maxCatchUpBacklogSize })
 }
 

@@ -55,7 +55,7 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 	}
 	reader := codec.MakeReader(items)
 	// Dropping entries is the flow control of a follower that cannot keep up: the leader probes again.
-	acceptsEntries := !p.isBackpressured() && (!isLazy || !p.postponesFollowing)
+	acceptsEntries := !p.isBackpressured()
 	for reader.GetRemaining() > 0 {
 		switch kind, shard := itemKind(reader.ReadUint8()), base.ShardID(reader.ReadUvarint()); kind {
 		case itemMessage, itemMessageWithEntries:

@@ -50,21 +50,11 @@ func (p *Partition) countBlockedWrites() (count int) {
 }
 
 // slowBacklogState concerns a slow node whose writes have a backlog although it has handed over what it can, because the other
-// primary voter of some shards is slow too. Following costs most of what leading does, so the node postpones that work.
+// primary voter of some shards is slow too.
 type slowBacklogState struct {
 	// hasSlowBacklog is set for timing.FailoverInterval after slowBacklog, the latest tick with such a backlog.
 	hasSlowBacklog bool
 	slowBacklog    liveness.Contact
-	// postponesFollowing makes the node drop the entries that no client waits for, and pause its catch-up.
-	postponesFollowing bool
-	// postponement is the latest tick with postponesFollowing, and caughtUp the latest at which no replica lagged.
-	postponement, caughtUp liveness.Contact
-	hasUnreachableNeighbor bool
-}
-
-// ObserveUnreachableNeighbor takes whether a node that shares a shard with this one is unreachable.
-func (p *Partition) ObserveUnreachableNeighbor(isUnreachable bool) {
-	p.hasUnreachableNeighbor = isUnreachable
 }
 
 func (p *Partition) updateSlowBacklog() {
@@ -74,15 +64,5 @@ func (p *Partition) updateSlowBacklog() {
 	if hasSlowBacklog := p.leaderCount > 0 && p.slowBacklog.IsLive(p.now, timing.FailoverInterval); hasSlowBacklog != p.hasSlowBacklog {
 		p.hasSlowBacklog = hasSlowBacklog
 		p.invalidatePlans()
-	}
-	// A replica learns of dropped entries only from the next message of its leader.
-	if !p.postponement.IsLive(p.now, timing.FailoverInterval) && p.catchUp.IsIdle() {
-		p.caughtUp.RecordMessage(p.now)
-	}
-	// Otherwise a majority can need this node. Two slow partners would then wait for each other's catch-up.
-	isDispensable := p.isInSync() && !p.hasUnreachableNeighbor
-	p.postponesFollowing = p.hasSlowBacklog && isDispensable && p.caughtUp.IsLive(p.now, timing.MaxPostponedLag)
-	if p.postponesFollowing {
-		p.postponement.RecordMessage(p.now)
 	}
 }

@@ -87,11 +87,6 @@ func (d *Detector) HasRecentFailure(now env.Instant, window time.Duration) bool 
 	})
 }
 
-// HasUnreachableNeighbor reports whether a neighbor is unreachable, for however long.
-func (d *Detector) HasUnreachableNeighbor() bool {
-	return slices.ContainsFunc(d.peers, func(p *Peer) bool { return p.IsNeighbor && !p.health.Has(membership.Reachable) })
-}
-
 // UpdateHealth recomputes the health of p, and returns the flags that have changed.
 func (d *Detector) UpdateHealth(now env.Instant, p *Peer) (changed membership.Health) {
 	previous := p.health

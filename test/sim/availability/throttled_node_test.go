@@ -142,26 +142,13 @@ func (c *unevenCluster) findFollowedShard(p *sim.Process) (shard base.ShardID) {
 	return shard
 }
 
-// requireLaggingFollower checks that p does not take an entry that commits without it.
-func (c *unevenCluster) requireLaggingFollower(t *testing.T, p *sim.Process) {
-	shard, isLagging := c.findFollowedShard(p), false
-	for range 3 { // An entry can share its frame with an urgent message.
-		attempt := c.SubmitAttempt(c.FindLeader(shard), c.NewPut(shard, 0))
-		c.RunFor(300 * time.Millisecond)
-		require.Equal(t, command.CodeOK, attempt.Response.Code)
-		isLagging = isLagging || p.GetGroup(shard).GetLastID().Index < attempt.Entry.Index
-	}
-	require.True(t, isLagging)
-}
-
-// The first node leaves the shards of both to the second. Once that has a backlog, each leads its own, and it follows no other.
+// The first node leaves the shards of both to the second. Once that has a backlog, each leads its own.
 func TestThrottledPartnersShareTheirLeaderships(t *testing.T) {
 	runUnevenCluster(t, func(c *unevenCluster) {
 		first, second := c.throttlePartners(t)
 		second.DiskLatency = 200 * time.Millisecond
 		c.startBacklog(second, 0)
 		c.PollUntil("the leaderships to return", 3*time.Second, func() bool { return c.countLeaderships(second, first) == 0 })
-		c.requireLaggingFollower(t, second)
 		second.DiskLatency = 0
 		for range 20 {
 			c.RunFor(time.Second)
@@ -195,23 +182,23 @@ func (c *unevenCluster) runWithBacklog(leader *sim.Process, followedShard base.S
 	return maxLag
 }
 
-func TestPostponedFollowingHasBoundedLag(t *testing.T) {
+// A failover that needs the vote of a slow node would wait for the catch-up of the entries that it lacks.
+func TestSlowNodeWithBacklogKeepsFollowing(t *testing.T) {
 	runUnevenCluster(t, func(c *unevenCluster) {
 		_, slowNode := c.throttlePartners(t)
 		slowNode.DiskLatency = 200 * time.Millisecond
-		lag := c.runWithBacklog(slowNode, c.findFollowedShard(slowNode), 4*timing.MaxPostponedLag)
-		assert.Greater(t, lag, timing.FailoverInterval, "following was not postponed")
-		assert.Less(t, lag, 2*timing.MaxPostponedLag)
+		lag := c.runWithBacklog(slowNode, c.findFollowedShard(slowNode), 12*timing.FailoverInterval)
+		assert.LessOrEqual(t, lag, timing.FailoverInterval)
 		slowNode.DiskLatency = 0
 	})
 }
 
-func TestNodeFailsWhileFollowingIsPostponed(t *testing.T) {
+func TestNodeFailsBesideSlowNodeWithBacklog(t *testing.T) {
 	runUnevenCluster(t, func(c *unevenCluster) {
 		_, slowNode := c.throttlePartners(t)
 		shard := c.findFollowedShard(slowNode)
 		slowNode.DiskLatency = 200 * time.Millisecond
-		require.Greater(t, c.runWithBacklog(slowNode, shard, 3500*time.Millisecond), timing.FailoverInterval, "following was not postponed")
+		c.runWithBacklog(slowNode, shard, 3500*time.Millisecond)
 		failedNode := c.FindLeader(shard)
 		failedNode.Kill()
 		c.runWithBacklog(slowNode, shard, 3*timing.FailoverInterval)
@@ -233,16 +220,5 @@ func TestKnownIssueThrottledPartnersDelayTheirShards(t *testing.T) {
 		leader := c.FindLeader(0)
 		require.NotNil(t, leader)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Zero(t, c.throttlingPeriods[leader]) })
-	})
-}
-
-// A failover that needs the vote of a slow node waits for the catch-up of the entries that it has dropped.
-func TestKnownIssuePostponedFollowingLeavesVoterBehind(t *testing.T) {
-	runUnevenCluster(t, func(c *unevenCluster) {
-		_, slowNode := c.throttlePartners(t)
-		slowNode.DiskLatency = 200 * time.Millisecond
-		lag := c.runWithBacklog(slowNode, c.findFollowedShard(slowNode), 4*timing.MaxPostponedLag)
-		slowNode.DiskLatency = 0
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, lag, 2*timing.FailoverInterval) })
 	})
 }
