@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/router"
@@ -145,9 +146,11 @@ func (c *Client) readPage(ctx context.Context, scan *scanState) (ScanPage, error
 // readShardPages reads consecutive shards until the page is full or its time is up.
 func (c *Client) readShardPages(ctx context.Context, scan *scanState, deadline time.Time) error {
 	start, maxDuration := time.Now(), min(maxScanDuration, time.Until(deadline)/2)
+	memory := &membudget.Reservation{Budget: membudget.GetBudget(ctx)}
+	defer memory.ReleaseAll()
 	// The window doubles, so that a dense prefix wastes few reads and a sparse one needs few round trips.
 	for window := 1; ; window = min(2*window, maxScanWindow) {
-		for _, call := range c.readShards(ctx, scan, min(window, scan.endShard-scan.shard)) {
+		for _, call := range c.readShards(ctx, scan, min(window, scan.endShard-scan.shard), memory) {
 			if call.err != nil {
 				return call.err
 			}
@@ -285,37 +288,46 @@ type queryCall struct {
 	router.Call
 	unfinished *countdown
 	deferred   *deferredWait
-	page       command.Page
+	// window is nil unless the call is one of readShards. It guards page and pageSize.
+	window   *scanWindow
+	page     command.Page
+	pageSize int
 	// isInBothSites is set if the response was sent in sync, or has waited for both sites.
 	isInBothSites bool
 	err           *Error
 }
 
-// readShards reads one page of each of the next count shards.
-func (c *Client) readShards(ctx context.Context, scan *scanState, count int) []*queryCall {
-	unfinished := newCountdown(count)
-	results, calls := make([]*queryCall, count), make([]*router.Call, count)
+// readShards reads one page of each of the next count shards. It omits the shards after those that fill the page of scan.
+func (c *Client) readShards(ctx context.Context, scan *scanState, count int, memory *membudget.Reservation) []*queryCall {
+	unfinished, calls := newCountdown(count), make([]*router.Call, count)
 	query := scan.query
 	query.Limit = scan.sizer.limits.ItemCount - len(scan.items)
 	if scan.sizer.hasGrown() {
 		scope := query.GetScope()
 		scope.MaxSize, query.Scope = scan.sizer.limits.Size, &scope
 	}
+	window := &scanWindow{memory: memory, limits: command.PageLimits{ItemCount: query.Limit, Size: scan.sizer.limits.Size - scan.size}}
 	for offset := range count {
-		call := &queryCall{unfinished: unfinished, deferred: scan.deferred}
+		call := &queryCall{unfinished: unfinished, deferred: scan.deferred, window: window}
 		call.Handler, call.Request = call, c.makeScanRequest(base.ShardID(scan.shard+offset), query)
-		results[offset], calls[offset], query.After = call, &call.Call, nil
+		window.calls, calls[offset], query.After = append(window.calls, call), &call.Call, nil
 	}
 	c.runCalls(ctx, unfinished.done, calls...)
-	return results
+	return window.calls
 }
 
 // Finish implements router.Handler.
 func (c *queryCall) Finish(outcome router.Outcome) {
-	if c.err = convertFailure(outcome); c.err == nil {
-		c.deferred.addResponse(outcome.Response)
-		c.isInBothSites = outcome.Response.BothSites || outcome.Response.StateID.GetMode() == base.ModeSync
-		c.page = command.Page{Items: slices.Clone(outcome.Response.Page.Items), HasMore: outcome.Response.Page.HasMore}
+	defer c.unfinished.decrement()
+	if c.err = convertFailure(outcome); c.err != nil {
+		return
 	}
-	c.unfinished.decrement()
+	c.deferred.addResponse(outcome.Response)
+	c.isInBothSites = outcome.Response.BothSites || outcome.Response.StateID.GetMode() == base.ModeSync
+	page := command.Page{Items: slices.Clone(outcome.Response.Page.Items), HasMore: outcome.Response.Page.HasMore}
+	if c.window == nil {
+		c.page = page
+	} else {
+		c.err = c.window.addPage(c, page)
+	}
 }

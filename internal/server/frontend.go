@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/connlimit"
@@ -37,7 +37,7 @@ type statusSource interface {
 type frontend struct {
 	clients clientSource
 	status  statusSource
-	memory  *semaphore.Weighted
+	memory  *membudget.Budget
 	// maxStreamCount bounds the gRPC calls of one connection. Further ones wait in the caller, outside any deadline here.
 	maxStreamCount uint32
 	// credentials are nil if the listeners use plaintext.

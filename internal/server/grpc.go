@@ -9,9 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
@@ -29,6 +31,15 @@ const (
 	// callWorkerCount goroutines keep their stacks between calls. Each further concurrent call starts a goroutine.
 	callWorkerCount = 512
 )
+
+// The library's own pool has no size between 32 KiB and 1 MiB, so an unread response would take up to 32 times its charge.
+func init() {
+	sizes := []int{256, 1 << 10}
+	for size := 2 << 10; size <= maxMessageSize; size += size / 4 {
+		sizes = append(sizes, size)
+	}
+	experimental.SetDefaultBufferPool(mem.NewTieredBufferPool(append(sizes, 16<<10, 32<<10)...))
+}
 
 func (f *frontend) newGRPCServer() *grpc.Server {
 	meter := &callMeter{isDrained: f.isDrained, accessLog: f.accessLog}

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 )
 
@@ -35,8 +35,8 @@ func (s *largeValueService) Get(ctx context.Context, request *twinkvv1.GetReques
 	return &twinkvv1.GetResponse{Value: make([]byte, client.MaxValueSize)}, nil
 }
 
-func startKVService(t *testing.T, service twinkvv1.KVServer, options ...grpc.DialOption) (*grpc.ClientConn, *semaphore.Weighted) {
-	node := &frontend{memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler), maxStreamCount: maxCallCountPerConnection}
+func startKVService(t *testing.T, service twinkvv1.KVServer, options ...grpc.DialOption) (*grpc.ClientConn, *membudget.Budget) {
+	node := &frontend{memory: membudget.New(maxBufferMemory), logger: slog.New(slog.DiscardHandler), maxStreamCount: maxCallCountPerConnection}
 	listener, err := listenTCP("grpc_address", "127.0.0.1:0", connlimit.New(100))
 	require.NoError(t, err)
 	server := node.newGRPCServer()

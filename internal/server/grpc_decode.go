@@ -37,8 +37,8 @@ func (f *frontend) wrapKVHandler(handler grpc.MethodHandler, hasLists bool) grpc
 		if !hasLists {
 			return handler(service, ctx, decode, interceptor)
 		}
-		memory := &reservation{memory: f.memory}
-		defer memory.releaseAll()
+		memory := newReservation(f.memory)
+		defer memory.ReleaseAll()
 		return handler(service, ctx, func(request any) error {
 			var opaque emptypb.Empty // It keeps the whole encoding as unknown fields.
 			if err := decode(&opaque); err != nil {

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/net/shardmap"
@@ -22,7 +21,7 @@ import (
 type kvService struct {
 	twinkvv1.UnimplementedKVServer
 	clients clientSource
-	memory  *semaphore.Weighted
+	memory  *membudget.Budget
 	feeds   *feedForwarder
 }
 
@@ -123,8 +122,8 @@ func (s *kvService) Batch(ctx context.Context, request *twinkvv1.BatchRequest) (
 		}
 	}
 	// From the return on, meterUnaryCall charges the response.
-	memory := &reservation{memory: s.memory}
-	defer memory.releaseAll()
+	memory := newReservation(s.memory)
+	defer memory.ReleaseAll()
 	results, err := embedded.RunBatch(router.WithValueHook(ctx, memory.addValue), operations)
 	response := &twinkvv1.BatchResponse{Results: make([]*twinkvv1.OperationResult, len(results))}
 	for index, result := range results {

@@ -12,16 +12,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/security"
@@ -54,7 +55,7 @@ const (
 // meteredCredentials meters a connection after its handshake, where the HTTP/2 frames are not encrypted.
 type meteredCredentials struct {
 	credentials.TransportCredentials
-	memory  *semaphore.Weighted
+	memory  *membudget.Budget
 	drainer *connectionDrainer
 }
 
@@ -78,7 +79,7 @@ type meteredConnection struct {
 	// reader replaces the library's read buffer. The library then reads one frame at a time and calls admitCall
 	// before the next, so streams.highestStreamID identifies the call's stream.
 	reader *bufio.Reader
-	memory *semaphore.Weighted
+	memory *membudget.Budget
 	// untrack, unless it is nil, removes the connection from its connectionDrainer.
 	untrack func()
 	// isDraining is set by sendGoAway.
@@ -103,7 +104,7 @@ type meteredConnection struct {
 	recentCalls []*meteredCall
 }
 
-func newMeteredConnection(connection net.Conn, memory *semaphore.Weighted) *meteredConnection {
+func newMeteredConnection(connection net.Conn, memory *membudget.Budget) *meteredConnection {
 	return &meteredConnection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize), memory: memory, streams: makeOpenStreams()}
 }
 
@@ -180,16 +181,46 @@ func (c *meteredConnection) adjustUsage(receivingCount, receivedSize int64) {
 	c.adjustUsageLocked(receivingCount, receivedSize)
 }
 
-// reserveResponse charges size bytes until they are sent or their stream ends, and reports whether they fit.
+// reserveResponse charges size bytes until they are sent or their stream ends, and reports whether they fit. Only a connection
+// without other large responses may exceed maxUnsentSize.
 func (c *meteredConnection) reserveResponse(streamID uint32, size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if unsentSize := c.streams.total.unsentSize; unsentSize > unreservedSize && unsentSize+size > maxUnsentSize {
+		return false
+	}
 	c.streams.adjustSizes(streamID, streamSizes{unsentSize: size})
-	fits := c.streams.total.unsentSize <= maxUnsentSize && c.adjustUsageLocked(0, 0)
+	fits := c.adjustUsageLocked(0, 0)
 	if !fits {
 		c.streams.adjustSizes(streamID, streamSizes{unsentSize: -size})
 	}
 	return fits
+}
+
+// overdrawResponse charges the response of a call that has had an effect, although it does not fit.
+func (c *meteredConnection) overdrawResponse(streamID uint32, size int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previousCharge := c.computeUnsentCharge()
+	if c.streams.adjustSizes(streamID, streamSizes{unsentSize: size}) && !c.closed {
+		increase := max(c.computeUnsentCharge()-previousCharge, 0)
+		c.memory.Overdraw(increase)
+		c.reservedSize += increase
+	}
+}
+
+func (c *meteredConnection) computeUnsentCharge() int64 {
+	return max(c.streams.total.unsentSize-unreservedSize, 0)
+}
+
+// checkOverdraft refuses the further calls of a connection that has not read the responses of overdrawResponse.
+func (c *meteredConnection) checkOverdraft() *client.Error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if size := c.streams.total.unsentSize; size > maxUnsentSize || size > unreservedSize && c.memory.IsOverdrawn() {
+		return newRefusal(client.CodeOverloaded, "the connection has unread responses of size=%d, and no buffer memory is free for it", size)
+	}
+	return nil
 }
 
 // adjustStreamedSize adds a request that a client stream has delivered, or subtracts all those of one that has ended.
@@ -205,7 +236,7 @@ func (c *meteredConnection) adjustUsageLocked(receivingCount, receivedSize int64
 	receivedSize = min(max(c.receivedSize+receivedSize, 0), c.receivingCount*maxMessageSize)
 	// Beside a client stream, receivedSize keeps the requests of refused calls, whose streams have ended.
 	bufferedSize := min(receivedSize, c.streams.total.receivedSize-c.streamedSize)
-	increase := max(bufferedSize-unreservedSize, 0) + max(c.streams.total.unsentSize-unreservedSize, 0) - c.reservedSize
+	increase := max(bufferedSize-unreservedSize, 0) + c.computeUnsentCharge() - c.reservedSize
 	if c.closed || increase > 0 && !c.memory.TryAcquire(increase) {
 		return false
 	}
@@ -275,6 +306,8 @@ func (c *meteredCall) Value(key any) any {
 		return c
 	case access.ContextKey:
 		return c.guard
+	case membudget.ContextKey:
+		return c.connection.memory
 	default:
 		return c.Context.Value(key)
 	}
@@ -357,11 +390,15 @@ func computeWireSize(request any) int64 {
 }
 
 // meterUnaryCall refuses a read whose response does not fit in memory. A batch may write, so it runs only
-// if its results fit without their values, and afterwards only its values are dropped.
+// if its results fit without their values, and afterwards only its values are dropped. The response of any
+// other call that may have had an effect overdraws the memory.
 func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.finishReceiving(computeWireSize(request))
+	if refusal := call.connection.checkOverdraft(); refusal != nil {
+		return nil, convertCallError(ctx, refusal)
+	}
 	var reservedSize int64
 	if batch, isBatch := request.(*twinkvv1.BatchRequest); isBatch {
 		reservedSize = int64(len(batch.Operations)) * batchResultSize
@@ -387,17 +424,18 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 	if call.connection.reserveResponse(call.streamID, size-reservedSize) {
 		return response, nil
 	}
-	switch typed := response.(type) {
-	case *twinkvv1.GetResponse, *twinkvv1.ScanResponse:
-		return nil, convertCallError(ctx, newMemoryRefusal(size))
-	case *twinkvv1.BatchResponse:
+	if batch, isBatch := response.(*twinkvv1.BatchResponse); isBatch {
 		refusal := &twinkvv1.OperationResult_Error{Error: encodeError(newMemoryRefusal(size))}
-		for _, result := range typed.Results {
+		for _, result := range batch.Results {
 			if result.GetGet() != nil {
 				result.Kind = refusal
 			}
 		}
+		size = int64(proto.Size(batch))
+	} else if role := getMethodRole(info.FullMethod); role == security.RoleMonitor || role == security.RoleRead {
+		return nil, convertCallError(ctx, newMemoryRefusal(size))
 	}
+	call.connection.overdrawResponse(call.streamID, size-reservedSize)
 	return response, nil
 }
 
@@ -422,7 +460,7 @@ type meteredStream struct {
 	streamedSize atomic.Int64
 }
 
-// SendMsg counts the keys of a backup in the access log.
+// SendMsg charges response, and counts the keys of a backup in the access log.
 func (s *meteredStream) SendMsg(response any) error {
 	if copied, hasKeys := response.(*adminpb.CopyShardResponse); hasKeys && s.call.guard != nil {
 		counts := access.Counts{KeyCount: copied.Page.GetKeyCount() + int64(len(copied.Items)), ByteCount: copied.Page.GetDataBytes()}
@@ -431,7 +469,23 @@ func (s *meteredStream) SendMsg(response any) error {
 		}
 		s.call.guard.RecordCall(getMethodOperation(s.method), counts)
 	}
+	if err := s.awaitMemory(computeWireSize(response)); err != nil {
+		return err
+	}
 	return s.ServerStream.SendMsg(response)
+}
+
+// awaitMemory charges the next response, which the library keeps also after the handler has returned.
+func (s *meteredStream) awaitMemory(size int64) error {
+	for deadline := time.Now().Add(transferTimeout); !s.call.connection.reserveResponse(s.call.streamID, size); time.Sleep(slowCallDelay) {
+		if err := s.Context().Err(); err != nil {
+			return status.FromContextError(err).Err()
+		}
+		if time.Now().After(deadline) {
+			return convertCallError(s.Context(), newMemoryRefusal(size))
+		}
+	}
+	return nil
 }
 
 func (s *meteredStream) RecvMsg(request any) error {

@@ -10,12 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
@@ -24,13 +23,14 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/core/membudget"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 	const memorySize = 1 << 20
 	clientEnd, serverEnd := net.Pipe()
-	connection := newMeteredConnection(serverEnd, semaphore.NewWeighted(memorySize))
+	connection := newMeteredConnection(serverEnd, membudget.New(memorySize))
 	go func() {
 		frames := appendFrame(makeOpenStream(), http2DataFrameType, 8*memorySize)
 		payloadOffset := len(frames) - 8*memorySize // A write of its own aligns the payload with the read buffer.
@@ -58,7 +58,7 @@ func TestIncompleteMessagesAreChargedToMemory(t *testing.T) {
 func TestEveryAdmittedCallIsReleasedOnce(t *testing.T) { synctest.Test(t, checkCallRelease) }
 
 func checkCallRelease(t *testing.T) {
-	meter, connection := &callMeter{}, &meteredConnection{memory: semaphore.NewWeighted(maxBufferMemory)}
+	meter, connection := &callMeter{}, &meteredConnection{memory: membudget.New(maxBufferMemory)}
 	ctx, cancel := context.WithCancel(peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}}))
 	defer cancel()
 	admitCall := func() context.Context {
@@ -85,27 +85,40 @@ func checkCallRelease(t *testing.T) {
 	require.Zero(t, connection.receivingCount)
 }
 
-// The library holds a response until its caller reads it, and only those of gets, scans and batches are refused.
-func TestKnownIssueUnreadAdminResponsesExceedMemory(t *testing.T) {
-	connection := &meteredConnection{memory: semaphore.NewWeighted(maxBufferMemory), streams: makeOpenStreams()}
-	connection.streams.scanReceived(makeOpenStream())
-	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}})
-	sumUnreadSizes := func(method string, response proto.Message) (sum int) {
-		for sum <= maxBufferMemory {
-			call, err := (&callMeter{}).admitCall(ctx, &tap.Info{FullMethodName: method})
-			require.NoError(t, err)
-			_, err = meterUnaryCall(call, &twinkvv1.GetRequest{}, &grpc.UnaryServerInfo{}, func(context.Context, any) (any, error) { return response, nil })
-			if err != nil {
-				break
+// The library holds a response until its caller reads it.
+func TestUnreadResponsesOfEveryMethodAreBounded(t *testing.T) {
+	for _, method := range []string{
+		twinkvv1.KV_Get_FullMethodName, twinkvv1.Admin_GetStatus_FullMethodName, twinkvv1.KV_Commit_FullMethodName, twinkvv1.Admin_AddNode_FullMethodName,
+	} {
+		memory, response := membudget.New(maxBufferMemory), &twinkvv1.Status{Headline: strings.Repeat("x", 1<<20)}
+		var unreadSize, discardedCount int
+		for range 2 * maxBufferMemory / maxUnsentSize {
+			connection := &meteredConnection{memory: memory, streams: makeOpenStreams()}
+			connection.streams.scanReceived(makeOpenStream())
+			ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}})
+			for range 2 * maxUnsentSize >> 20 {
+				call, err := (&callMeter{}).admitCall(ctx, &tap.Info{FullMethodName: method})
+				require.NoError(t, err)
+				_, err = meterUnaryCall(call, &twinkvv1.GetRequest{}, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) {
+					discardedCount++
+					return response, nil
+				})
+				if err == nil {
+					unreadSize, discardedCount = unreadSize+proto.Size(response), discardedCount-1
+				}
 			}
-			sum += proto.Size(response)
 		}
-		return sum
+		require.InDelta(t, maxBufferMemory, unreadSize, 8<<20, method)
+		if role := getMethodRole(method); role == security.RoleWrite || role == security.RoleOperator {
+			require.Zero(t, discardedCount, "a call of method=%s was refused after its effect", method)
+		}
 	}
-	padding := strings.Repeat("x", 1<<20)
-	require.LessOrEqual(t, sumUnreadSizes(twinkvv1.KV_Get_FullMethodName, &twinkvv1.GetResponse{Value: []byte(padding)}), maxUnsentSize)
-	size := sumUnreadSizes(twinkvv1.Admin_GetStatus_FullMethodName, &twinkvv1.Status{Headline: padding})
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.LessOrEqual(t, size, maxBufferMemory) })
+}
+
+func TestResponseBufferIsNearItsSize(t *testing.T) {
+	for size := 4 << 10; size < maxMessageSize; size += size / 7 {
+		require.LessOrEqual(t, cap(*mem.DefaultBufferPool().Get(size)), size+size/4+8<<10)
+	}
 }
 
 type readyStatusSource struct{ statusSource }
@@ -115,7 +128,7 @@ func (readyStatusSource) IsReady() bool { return true }
 // A health watch has one request, like a shard copy. Reflection has a stream of requests, like a verification.
 func TestOpenStreamsRetainNoBufferMemory(t *testing.T) {
 	node := &frontend{
-		status: readyStatusSource{}, memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler),
+		status: readyStatusSource{}, memory: membudget.New(maxBufferMemory), logger: slog.New(slog.DiscardHandler),
 		maxStreamCount: maxCallCountPerConnection,
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

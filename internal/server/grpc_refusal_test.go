@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -16,6 +15,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 )
 
@@ -42,7 +42,7 @@ func TestCallBeyondLimitHasTrailers(t *testing.T) {
 }
 
 func TestHealthWatchesLeaveCallSlotsFree(t *testing.T) {
-	meter, connection := &callMeter{}, &meteredConnection{memory: semaphore.NewWeighted(maxBufferMemory)}
+	meter, connection := &callMeter{}, &meteredConnection{memory: membudget.New(maxBufferMemory)}
 	ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}})
 	var lastWatch context.Context
 	for range maxCallCount {

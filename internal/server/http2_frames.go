@@ -130,7 +130,7 @@ func (s *openStreams) releaseResetResponses(streamID uint32) {
 	}
 }
 
-// adjustSizes adds change to a stream, if it is open. unsentSize stops at zero, because only unary responses raise it.
+// adjustSizes adds change to a stream, if it is open. unsentSize stops at zero, because the charge of a unary response omits its prefix.
 func (s *openStreams) adjustSizes(streamID uint32, change streamSizes) (isOpen bool) {
 	sizes, isOpen := s.sizesByStreamID[streamID]
 	if isOpen {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -85,8 +86,8 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		if token := embedded.GetSnapshot().String(); token != "" {
 			writer.Header().Set(headerSnapshot, token)
 		}
-		memory := &reservation{memory: f.memory}
-		defer memory.releaseAll()
+		memory := newReservation(f.memory)
+		defer memory.ReleaseAll()
 		return handle(&exchange{writer: expiring, request: request, client: guardClient(ctx, embedded), ctx: ctx, memory: memory})
 	}
 }
@@ -261,7 +262,7 @@ func serveScan(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	page, err := e.client.Scan(e.ctx, options)
+	page, err := e.client.Scan(context.WithValue(e.ctx, membudget.ContextKey{}, e.memory.Budget), options)
 	if err != nil {
 		return err
 	}

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/inputage"
@@ -68,7 +68,7 @@ func (r *deadlineRecorder) Put(ctx context.Context, _ *twinkvv1.PutRequest) (*tw
 func TestForwardingEndsAtExpiryOfConnection(t *testing.T) {
 	t.Parallel()
 	recorder := &deadlineRecorder{deadlines: make(chan time.Time, 1)}
-	node := &frontend{clients: recorder, memory: semaphore.NewWeighted(maxBufferMemory), logger: slog.New(slog.DiscardHandler)}
+	node := &frontend{clients: recorder, memory: membudget.New(maxBufferMemory), logger: slog.New(slog.DiscardHandler)}
 	handler := route{http.MethodPost: node.forwardTo(func(e *exchange) error {
 		_, err := recorder.Put(e.ctx, nil)
 		return err

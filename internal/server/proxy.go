@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/fdlimit"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/connlimit"
@@ -68,7 +68,7 @@ func ValidateProxyAddress(name, address string) error {
 func StartProxy(options ProxyOptions) (*Proxy, error) {
 	p := &Proxy{options: options}
 	p.frontend = &frontend{
-		clients: p, status: p, memory: semaphore.NewWeighted(maxBufferMemory), logger: options.Logger,
+		clients: p, status: p, memory: membudget.New(maxBufferMemory), logger: options.Logger,
 		accessLog: access.NewLog(options.Logger, nil), observer: options.Observer, handleFailure: options.HandleFailure,
 	}
 	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.

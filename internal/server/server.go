@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/fdlimit"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/connlimit"
 	"github.com/puvela/twinkv/internal/net/poller"
@@ -26,9 +26,7 @@ import (
 const (
 	// maxBufferMemory bounds the large buffers of all listeners together.
 	maxBufferMemory = 256 << 20
-	// unreservedSize is the size up to which a request or a response needs no reservation, so that slow
-	// clients cannot deny small requests to others.
-	unreservedSize = 64 << 10
+	unreservedSize  = membudget.UnreservedSize
 	// transferTimeout bounds the reception of a request, and the transmission of an HTTP response.
 	transferTimeout = 10 * time.Second
 	// shutdownTimeout is how long Close lets running gRPC and HTTP requests finish.
@@ -72,7 +70,7 @@ type Options struct {
 // Server owns the listeners of one storage node.
 type Server struct {
 	options   Options
-	memory    *semaphore.Weighted
+	memory    *membudget.Budget
 	limiter   *connlimit.Limiter
 	forwarder *forwarder
 
@@ -90,7 +88,7 @@ func Start(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{options: options, memory: semaphore.NewWeighted(maxBufferMemory), limiter: limiter, streamListener: streamListener}
+	s := &Server{options: options, memory: membudget.New(maxBufferMemory), limiter: limiter, streamListener: streamListener}
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
 	s.streams.GetMaxWriteStall = func() time.Duration { return options.Backend.GetSettings().MaxWriteStall }

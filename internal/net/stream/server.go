@@ -8,14 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/access"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
+
+// Memory is the part of membudget.Budget that a Server uses.
+type Memory interface {
+	TryAcquire(size int64) bool
+	Release(size int64)
+}
 
 // Backend executes requests. It bounds the memory of the requests that it has accepted.
 type Backend interface {
@@ -36,7 +40,7 @@ type Server struct {
 
 	backend Backend
 	// memory bounds the partly received frames and the unsent pages that exceed unreservedSize.
-	memory          *semaphore.Weighted
+	memory          Memory
 	transferTimeout time.Duration
 	goroutines      sync.WaitGroup
 	responseCounts  [command.CodeCount]atomic.Uint64
@@ -48,7 +52,7 @@ type Server struct {
 }
 
 // NewServer returns a Server that reserves its large buffers, in bytes, from memory.
-func NewServer(backend Backend, memory *semaphore.Weighted) *Server {
+func NewServer(backend Backend, memory Memory) *Server {
 	return &Server{
 		AccessLog:       access.NewLog(slog.New(slog.DiscardHandler), nil),
 		backend:         backend,

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -39,7 +37,7 @@ type frameWriter struct {
 	// changed signals new frames, a finished write and closing.
 	changed sync.Cond
 	// memory is the source of the bytes reserved for buffer and for the running write.
-	memory                              *semaphore.Weighted
+	memory                              Memory
 	bufferReservation, writeReservation int64
 
 	// polled and flushInline, which is writeInline bound once, are set by enableInlineWrites.
@@ -49,7 +47,7 @@ type frameWriter struct {
 	isFlushScheduled bool
 }
 
-func newFrameWriter(memory *semaphore.Weighted) *frameWriter {
+func newFrameWriter(memory Memory) *frameWriter {
 	writer := &frameWriter{memory: memory}
 	writer.changed.L = &writer.mutex
 	return writer

@@ -17,6 +17,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -150,6 +151,9 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	}
 	defer view.Close()
 	view.AllowRevocation()
+	memory := membudget.GetBudget(stream.Context()).OpenShare()
+	defer memory.Close()
+	view.SetMemory(memory)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	export := &shardExport{

@@ -9,6 +9,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/node"
 )
@@ -24,10 +25,24 @@ type Service struct {
 	sizes   *shardSizeCache
 }
 
+// estimateListSize returns the memory of a running call of ListShards. With members, it has an element for each replica.
+func estimateListSize(request *twinkvv1.ListShardsRequest, shardCount int) int64 {
+	const elementSize = 256
+	if request.Members {
+		return int64(shardCount * elementSize * (1 + len(topology.Layout{})))
+	}
+	return int64(shardCount * elementSize)
+}
+
 // ListShards adds the node's own copy of the layouts to the controller's list of lagging shards.
 func (s *Service) ListShards(
 	ctx context.Context, request *twinkvv1.ListShardsRequest,
 ) (*twinkvv1.ListShardsResponse, error) {
+	memory := membudget.Reservation{Budget: membudget.GetBudget(ctx)}
+	defer memory.ReleaseAll()
+	if current := s.node.GetTopology(); current != nil && !memory.TryAdd(estimateListSize(request, len(current.Layouts))) {
+		return nil, status.Errorf(codes.ResourceExhausted, "no buffer memory is free for a list of shard count=%d", len(current.Layouts))
+	}
 	if request.LocalOnly {
 		return s.listLocalReplicas(ctx)
 	}

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
@@ -58,7 +58,7 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		record := s.record.includePreUndoHistory(min(origin, target), max(origin, target))
-		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, func(item command.Item) bool { return yield(item, nil) })
+		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, s.memory, func(item command.Item) bool { return yield(item, nil) })
 		if err != nil {
 			yield(command.Item{}, s.damage.observeError(s.record.Shard, err))
 		}
@@ -158,36 +158,26 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limits comman
 }
 
 // visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its argument.
-func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, visit func(command.Item) bool) error {
-	keys, err := p.listChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix)
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		item, err := p.getItem([]byte(key))
-		if err != nil || !visit(item) {
-			return err
-		}
-	}
-	return nil
+func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, memory *membudget.Share, visit func(command.Item) bool) error {
+	return visitSortedChanges(memory, func(add func([]byte, base.Epoch)) error {
+		return p.scanChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix, func(key []byte) { add(key, 0) })
+	}, func(changed keyEpoch) (bool, error) {
+		item, err := p.getItem([]byte(changed.key))
+		return err == nil && visit(item), err
+	})
 }
 
-// listChangedKeys returns the sorted keys with prefix that may differ between the snapshots first and end.
-func (p pastReader) listChangedKeys(first, end base.Epoch, prefix []byte) ([]string, error) {
-	keys := map[string]struct{}{}
+// scanChangedKeys visits each key with prefix that may differ between the snapshots first and end, at least once.
+func (p pastReader) scanChangedKeys(first, end base.Epoch, prefix []byte, visit func([]byte)) error {
 	err := p.scanChanges(first, end, func(c change) {
 		if bytes.HasPrefix(c.key, prefix) {
-			keys[string(c.key)] = struct{}{}
+			visit(c.key)
 		}
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lateChanges, err := pastReader{p.reader, p.record, end}.readLateChanges(p.makeLateRange(prefix, prefix, nil))
-	for key := range lateChanges {
-		keys[key] = struct{}{}
-	}
-	return slices.Sorted(maps.Keys(keys)), err
+	return pastReader{p.reader, p.record, end}.scanLateRecords(p.makeLateRange(prefix, prefix, nil), func(key []byte, _ *lateRecord) { visit(key) })
 }
 
 // scanChanges visits the changes of the epochs from first up to but excluding end, in epoch order.

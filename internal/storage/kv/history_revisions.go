@@ -2,8 +2,6 @@ package kv
 
 import (
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -27,39 +25,54 @@ func (s *Image) IterateRevisions(first, end base.Epoch) iter.Seq2[Revision, erro
 	}
 }
 
+// lateMarkerEpoch precedes the snapshots of a key that has late writes. The snapshot with a change has a higher epoch than that.
+const lateMarkerEpoch base.Epoch = 0
+
 func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool) error {
-	epochsByKey := map[string][]base.Epoch{}
-	err := pastReader{s.view, &s.record, end}.scanChanges(first, end, func(c change) {
-		epochsByKey[string(c.key)] = append(epochsByKey[string(c.key)], c.epoch)
-	})
-	if err != nil {
-		return err
-	}
-	lateEpochs, err := pastReader{s.view, &s.record, end}.listLateEpochs(first)
-	if err != nil {
-		return err
-	}
-	for key, epochs := range lateEpochs {
-		epochs = slices.DeleteFunc(epochs, func(epoch base.Epoch) bool { return epoch < first || epoch >= end })
-		epochsByKey[key] = slices.Sorted(slices.Values(append(epochsByKey[key], epochs...)))
-	}
-	for _, key := range slices.Sorted(maps.Keys(epochsByKey)) {
-		// A key that is deleted and created again within one epoch is listed twice.
-		epochs := slices.Compact(epochsByKey[key])
-		_, hasLateWrites := lateEpochs[key]
-		for index, epoch := range epochs {
-			var item command.Item
-			if hasLateWrites || index == len(epochs)-1 {
-				item, err = pastReader{s.view, &s.record, epoch + 1}.getItem([]byte(key))
-			} else {
-				item, err = s.readReplacedItem([]byte(key), epochs[index+1])
-			}
-			if err != nil || !visit(Revision{Item: item, Epoch: epoch}) {
-				return err
-			}
+	// pending waits for the next change, which may be the one that has replaced its value.
+	var pending keyEpoch
+	var lateKey string
+	visitPending := func(next keyEpoch) (needsMore bool, err error) {
+		current := pending
+		if pending = next; current.key == "" {
+			return true, nil
 		}
+		if current.epoch == lateMarkerEpoch {
+			lateKey = current.key
+			return true, nil
+		}
+		var item command.Item
+		if current.key == lateKey || current.key != next.key {
+			item, err = pastReader{s.view, &s.record, current.epoch}.getItem([]byte(current.key))
+		} else {
+			item, err = s.readReplacedItem([]byte(current.key), next.epoch-1)
+		}
+		return err == nil && visit(Revision{Item: item, Epoch: current.epoch - 1}), err
 	}
-	return nil
+	needsMore := true
+	err := visitSortedChanges(s.memory, func(add func([]byte, base.Epoch)) error {
+		return pastReader{s.view, &s.record, end}.scanRevisedKeys(first, add)
+	}, func(next keyEpoch) (_ bool, err error) {
+		needsMore, err = visitPending(next)
+		return needsMore, err
+	})
+	if err != nil || !needsMore {
+		return err
+	}
+	_, err = visitPending(keyEpoch{})
+	return err
+}
+
+// scanRevisedKeys visits a key with each snapshot above first, up to p.epoch, in which it has changed, and with lateMarkerEpoch.
+func (p pastReader) scanRevisedKeys(first base.Epoch, visit func([]byte, base.Epoch)) error {
+	if err := p.scanChanges(first, p.epoch, func(c change) { visit(c.key, c.epoch+1) }); err != nil {
+		return err
+	}
+	return p.scanLateEpochs(first, func(key []byte, epoch base.Epoch) {
+		if visit(key, lateMarkerEpoch); first <= epoch && epoch < p.epoch {
+			visit(key, epoch+1)
+		}
+	})
 }
 
 // readReplacedItem returns the value of userKey that replacedEpoch has replaced. getItem would find the same record with a scan.

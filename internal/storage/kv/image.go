@@ -12,6 +12,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/feedlog"
@@ -30,6 +31,7 @@ type Image struct {
 	windowSeconds uint32
 	estimatedSize int64
 	damage        *damageSet
+	memory        *membudget.Share
 }
 
 // OpenImage captures the committed state of shard. Damage fails only the reads of the Image.

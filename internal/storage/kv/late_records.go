@@ -171,7 +171,25 @@ func (p pastReader) readLateChanges(keys engine.KeyRange) (map[string]lateChange
 		return nil, nil
 	}
 	changes := map[string]lateChange{}
-	err := engine.ScanUntilError(p.reader, keys.Start, keys.End, func(cursor engine.Cursor) (bool, error) {
+	err := p.scanLateRecords(keys, func(userKey []byte, record *lateRecord) {
+		change := changes[string(userKey)]
+		change.kind, change.value, change.expiry = record.kind, bytes.Clone(record.value), record.expiry
+		for _, write := range record.writes {
+			if write.commitEpoch < p.epoch {
+				change.version, change.delta = max(change.version, write.version), change.delta+write.delta
+			}
+		}
+		changes[string(userKey)] = change
+	})
+	return changes, err
+}
+
+// scanLateRecords visits the records in keys that apply at p.epoch. The arguments of visit are valid during the call.
+func (p pastReader) scanLateRecords(keys engine.KeyRange, visit func(userKey []byte, record *lateRecord)) error {
+	if !p.mayHaveLateWrites() {
+		return nil
+	}
+	return engine.ScanUntilError(p.reader, keys.Start, keys.End, func(cursor engine.Cursor) (bool, error) {
 		key := cursor.GetKey()
 		userKey, epoch, err := schema.DecodeUndoKey(key[schema.KeyspacePrefixSize:])
 		if err != nil {
@@ -190,17 +208,11 @@ func (p pastReader) readLateChanges(keys engine.KeyRange) (map[string]lateChange
 			return false, err
 		}
 		record, err := decodeLateRecord(stored)
-		change := changes[string(userKey)]
-		change.kind, change.value, change.expiry = record.kind, bytes.Clone(record.value), record.expiry
-		for _, write := range record.writes {
-			if write.commitEpoch < p.epoch {
-				change.version, change.delta = max(change.version, write.version), change.delta+write.delta
-			}
+		if err == nil {
+			visit(userKey, &record)
 		}
-		changes[string(userKey)] = change
 		return true, err
 	})
-	return changes, err
 }
 
 // getItem returns userKey as the snapshot has it. An absent key has version zero.
@@ -260,13 +272,13 @@ func (p pastReader) applyLateChanges(page command.Page, changes map[string]lateC
 	return merged.page
 }
 
-// listLateEpochs returns, for each key that a snapshot from first on may have a late write of, the commit epochs of such writes.
-func (p pastReader) listLateEpochs(first base.Epoch) (map[string][]base.Epoch, error) {
+// scanLateEpochs visits the key and the commit epoch of each late write that a snapshot from first on may have.
+func (p pastReader) scanLateEpochs(first base.Epoch, visit func([]byte, base.Epoch)) error {
 	if !p.record.transactionSummary.IsUsed {
-		return nil, nil
+		return nil
 	}
-	epochsByKey, keys := map[string][]base.Epoch{}, p.makeLateRange(nil, nil, nil)
-	err := engine.ScanUntilError(p.reader, keys.Start, keys.End, func(cursor engine.Cursor) (bool, error) {
+	keys := p.makeLateRange(nil, nil, nil)
+	return engine.ScanUntilError(p.reader, keys.Start, keys.End, func(cursor engine.Cursor) (bool, error) {
 		userKey, epoch, err := schema.DecodeUndoKey(cursor.GetKey()[schema.KeyspacePrefixSize:])
 		if err != nil || epoch < first {
 			return true, err
@@ -277,9 +289,8 @@ func (p pastReader) listLateEpochs(first base.Epoch) (map[string][]base.Epoch, e
 		}
 		record, err := decodeLateRecord(stored)
 		for _, write := range record.writes {
-			epochsByKey[string(userKey)] = append(epochsByKey[string(userKey)], write.commitEpoch)
+			visit(userKey, write.commitEpoch)
 		}
 		return true, err
 	})
-	return epochsByKey, err
 }

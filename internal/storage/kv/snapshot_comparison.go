@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -35,28 +36,14 @@ func (s *Image) FindUnchangedItems(page []command.Item, epoch base.Epoch) ([]boo
 // GetExpiryClock returns the reading, in milliseconds, from which the TTL of each item of s counts.
 func (s *Image) GetExpiryClock() int64 { return s.record.clock.expiry.now }
 
-// tagChanges says on which sides of a prefix the keys with one routing key have changed.
-type tagChanges struct {
-	hasInside  bool
-	outsideKey []byte
-}
-
-// splitFinder is indexed by routing key.
-type splitFinder map[string]tagChanges
-
-// addKey returns a key without prefix once the routing key of key has changes on both sides, and otherwise nil.
-func (f splitFinder) addKey(key, prefix []byte) []byte {
-	tag := string(topology.GetRoutingKey(key))
-	changes := f[tag]
+// appendSplitElement appends what FindSplitKey sorts for key: its group, which is the routing key and epoch, and then key if it
+// lacks prefix. The element of all keys with prefix so precedes the others of its group, and is a prefix of them.
+func appendSplitElement(buffer, key, prefix []byte, epoch base.Epoch) []byte {
+	buffer = codec.AppendUint64(codec.AppendBytes(buffer, topology.GetRoutingKey(key)), uint64(epoch))
 	if bytes.HasPrefix(key, prefix) {
-		changes.hasInside = true
-	} else {
-		changes.outsideKey = bytes.Clone(key)
+		return buffer
 	}
-	if f[tag] = changes; changes.hasInside {
-		return changes.outsideKey
-	}
-	return nil
+	return append(buffer, key...)
 }
 
 // FindSplitKey returns a key without prefix that one transaction may have changed together with a key with prefix, in
@@ -73,17 +60,26 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 	if err != nil {
 		return nil, err
 	}
-	inEpoch, inRewinds, epoch := splitFinder{}, splitFinder{}, first
-	err = pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
-		if c.epoch != epoch {
-			inEpoch, epoch = splitFinder{}, c.epoch
+	var element []byte
+	var previous string
+	err = visitSortedChanges(s.memory, func(add func([]byte, base.Epoch)) error {
+		return pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
+			element = appendSplitElement(element[:0], c.key, prefix, c.epoch)
+			if add(element, 0); c.isReapplied || mayBeRewound(c) {
+				element = appendSplitElement(element[:0], c.key, prefix, base.MaxEpoch)
+				add(element, 0)
+			}
+		})
+	}, func(next keyEpoch) (bool, error) {
+		reader := codec.MakeReader([]byte(next.key))
+		reader.ReadBytes()
+		reader.ReadUint64()
+		group := next.key[:len(next.key)-reader.GetRemaining()]
+		if group == previous {
+			splitKey = []byte(next.key[len(group):])
 		}
-		if splitKey == nil {
-			splitKey = inEpoch.addKey(c.key, prefix)
-		}
-		if splitKey == nil && (c.isReapplied || mayBeRewound(c)) {
-			splitKey = inRewinds.addKey(c.key, prefix)
-		}
+		previous = next.key
+		return splitKey == nil, nil
 	})
 	return splitKey, s.damage.observeError(s.record.Shard, err)
 }

@@ -1,0 +1,43 @@
+package membudget
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverdraftRefusesReservationsUntilItIsReleased(t *testing.T) {
+	budget := New(4 * UnreservedSize)
+	reservation := &Reservation{Budget: budget}
+	budget.Overdraw(5 * UnreservedSize)
+	require.True(t, budget.IsOverdrawn())
+	require.True(t, reservation.TryAdd(UnreservedSize))
+	require.False(t, reservation.TryAdd(1))
+	budget.Release(5 * UnreservedSize)
+	require.True(t, reservation.TryAdd(3*UnreservedSize))
+	require.False(t, budget.TryAcquire(1))
+	require.True(t, reservation.TryAdd(-UnreservedSize))
+	reservation.ReleaseAll()
+	require.True(t, budget.TryAcquire(4*UnreservedSize))
+}
+
+func TestSharesLeaveMemoryToRequests(t *testing.T) {
+	budget := New(1000)
+	first := budget.OpenShare()
+	require.Equal(t, 500, first.GetTargetSize())
+	first.Add(400)
+	second := budget.OpenShare()
+	require.Equal(t, 250, first.GetTargetSize())
+	require.Equal(t, 100, second.GetTargetSize())
+	second.Add(300)
+	require.True(t, second.CanGrow(50))
+	require.False(t, second.CanGrow(51))
+	require.True(t, first.CanGrow(300), "the largest share must be able to finish")
+	require.False(t, first.CanGrow(301))
+
+	first.Close()
+	first.Add(-400)
+	second.Close()
+	require.True(t, budget.TryAcquire(1000))
+	require.False(t, budget.TryAcquire(1))
+}

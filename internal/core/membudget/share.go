@@ -1,0 +1,81 @@
+package membudget
+
+import (
+	"math"
+	"slices"
+)
+
+// Share is the memory of a long-running reader. All shares together aim at half of the Budget, and stop growing at three
+// quarters, which leaves the rest to requests. It is safe for concurrent use. A nil Share has no limit.
+type Share struct {
+	budget   *Budget
+	size     int
+	isClosed bool
+}
+
+// OpenShare returns an empty Share, which the caller must close.
+func (b *Budget) OpenShare() *Share {
+	if b == nil {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	share := &Share{budget: b}
+	b.shares = append(b.shares, share)
+	return share
+}
+
+// Close releases all bytes of s. Later calls of Add have no effect.
+func (s *Share) Close() {
+	if s == nil {
+		return
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	s.budget.shares = slices.DeleteFunc(s.budget.shares, func(share *Share) bool { return share == s })
+	s.budget.Release(int64(s.size))
+	s.size, s.isClosed = 0, true
+}
+
+// Add charges size bytes that the owner has allocated, or releases them if size is negative.
+func (s *Share) Add(size int) {
+	if s == nil {
+		return
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	if !s.isClosed {
+		s.size += size
+		s.budget.Overdraw(int64(size))
+	}
+}
+
+// GetTargetSize returns the size at which the owner should aim now. It falls when other shares open or grow.
+func (s *Share) GetTargetSize() int {
+	if s == nil {
+		return math.MaxInt
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	totalTarget, othersSize := int(s.budget.capacity/2), -s.size
+	for _, share := range s.budget.shares {
+		othersSize += share.size
+	}
+	freeSize := int(s.budget.capacity-s.budget.usedSize.Load()) + s.size
+	return max(min(totalTarget/max(len(s.budget.shares), 1), totalTarget-othersSize, freeSize), 0)
+}
+
+// CanGrow reports whether the owner may allocate size more bytes. The largest Share may use the whole Budget, so that
+// it finishes its work and releases its memory when the shares wait for each other.
+func (s *Share) CanGrow(size int) bool {
+	if s == nil {
+		return true
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	totalSize, isLargest := size, true
+	for _, share := range s.budget.shares {
+		totalSize, isLargest = totalSize+share.size, isLargest && share.size <= s.size
+	}
+	return s.budget.usedSize.Load()+int64(size) <= s.budget.capacity && (isLargest || int64(totalSize) <= s.budget.capacity/4*3)
+}
