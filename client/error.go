@@ -148,6 +148,8 @@ var codesByCause = []struct {
 	code  Code
 }{
 	{feedreader.ErrUnavailable, CodeUnavailable}, // It wraps the failure of one request.
+	{feedreader.ErrOverloaded, CodeOverloaded},
+	{feedreader.ErrCertificateRefused, CodeForbidden},
 	{feedreader.ErrDisabled, CodeFeedDisabled},
 	{feedreader.ErrExpired, CodeSnapshotExpired},
 	{feedreader.ErrLost, CodeChangesLost},

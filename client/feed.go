@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/feedreader"
 )
 
@@ -73,13 +74,15 @@ func (c *Client) ReadFeed(ctx context.Context, options FeedOptions) iter.Seq2[Fe
 func (c *Client) ReadFeedPages(ctx context.Context, options FeedOptions) iter.Seq2[[]FeedEvent, error] {
 	return func(yield func([]FeedEvent, error) bool) {
 		wakeups := make(chan struct{}, 1)
-		reader, err := c.newFeedReader(options, func() { sendSignal(wakeups) })
+		memory := membudget.GetBudget(ctx).OpenShare()
+		defer memory.Close()
+		reader, err := c.newFeedReader(options, memory, func() { sendSignal(wakeups) })
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		// The next changes are read and joined while the caller processes these.
-		queue := newFeedQueue(cmp.Or(options.BufferSize, feedreader.DefaultBufferSize))
+		queue := newFeedQueue(cmp.Or(options.BufferSize, feedreader.DefaultBufferSize), memory)
 		pollContext, cancel := context.WithCancel(ctx)
 		defer cancel()
 		go func() {
@@ -102,7 +105,7 @@ func (c *Client) ReadFeedPages(ctx context.Context, options FeedOptions) iter.Se
 	}
 }
 
-func (c *Client) newFeedReader(options FeedOptions, wake func()) (*feedreader.Reader, error) {
+func (c *Client) newFeedReader(options FeedOptions, memory *membudget.Share, wake func()) (*feedreader.Reader, error) {
 	start := feedreader.Cursor{Snapshot: options.Snapshot.id}
 	var err error
 	switch {
@@ -117,6 +120,6 @@ func (c *Client) newFeedReader(options FeedOptions, wake func()) (*feedreader.Re
 	}
 	return feedreader.New(c.router, feedreader.Options{
 		Start: start, Until: options.Until.id, Prefix: slices.Clone(options.Prefix), IncludesSingleSite: options.IncludeSingleSite,
-		BufferSize: options.BufferSize, RetryTimeout: options.RetryTimeout, Wake: wake,
+		BufferSize: options.BufferSize, Memory: memory, RetryTimeout: options.RetryTimeout, Wake: wake,
 	}), nil
 }

@@ -2,45 +2,55 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/feedreader"
 )
 
 const (
-	// A page ends before the change that would exceed feedPageSize. Each write counts with feedWriteOverhead further bytes.
+	// A page ends before the change that would exceed feedPageSize. Each write and each event count with further bytes.
 	feedPageSize      = 256 << 10
 	feedWriteOverhead = 128
+	feedEventOverhead = 256
 )
 
-// feedQueue passes pages from the goroutine that polls a feed to the caller. It holds at most maxSize bytes, or one page.
+// feedQueue passes pages from the goroutine that polls a feed to the caller. It holds half of the reader's buffer size, or one page.
 type feedQueue struct {
-	pages   chan feedPage
-	memory  *semaphore.Weighted
-	maxSize int
+	pages chan feedPage
+	// memory is charged for a page from its poll until the caller takes the next one.
+	memory *membudget.Share
+	// size is that of pages. takenSignals reports that it has fallen.
+	size         atomic.Int64
+	takenSignals chan struct{}
+	takenSize    int
 }
 
 type feedPage struct {
-	events       []FeedEvent
-	reservedSize int64
+	events []FeedEvent
+	size   int
 }
 
-func newFeedQueue(maxSize int) *feedQueue {
-	return &feedQueue{make(chan feedPage, min(maxSize/feedPageSize, 1<<12)), semaphore.NewWeighted(int64(maxSize)), maxSize}
+func newFeedQueue(bufferSize int, memory *membudget.Share) *feedQueue {
+	return &feedQueue{pages: make(chan feedPage, min(bufferSize/feedPageSize, 1<<12)), memory: memory, takenSignals: make(chan struct{}, 1)}
 }
 
 // fillQueue returns once reader fails or ctx ends.
 func (q *feedQueue) fillQueue(ctx context.Context, reader *feedreader.Reader, wakeups <-chan struct{}, hasStateIDs bool) error {
 	for {
 		events, err := reader.Poll()
+		var pages []feedPage
 		for len(events) > 0 {
 			converted, size := convertFeedPage(events, hasStateIDs)
-			if err := q.addPage(ctx, feedPage{converted, int64(min(size, q.maxSize))}); err != nil {
+			pages, events = append(pages, feedPage{converted, size}), events[len(converted):]
+			q.memory.Add(size)
+		}
+		for index := range pages {
+			if err := q.addPage(ctx, pages[index], reader); err != nil {
 				return err
 			}
-			events = events[len(converted):]
+			pages[index] = feedPage{}
 		}
 		if err != nil {
 			return err
@@ -53,10 +63,15 @@ func (q *feedQueue) fillQueue(ctx context.Context, reader *feedreader.Reader, wa
 	}
 }
 
-func (q *feedQueue) addPage(ctx context.Context, page feedPage) error {
-	if err := q.memory.Acquire(ctx, page.reservedSize); err != nil {
-		return err
+func (q *feedQueue) addPage(ctx context.Context, page feedPage, reader *feedreader.Reader) error {
+	for size := q.size.Load(); size > 0 && int(size)+page.size > reader.GetBufferSize()/2; size = q.size.Load() {
+		select {
+		case <-q.takenSignals:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	q.size.Add(int64(page.size))
 	select {
 	case q.pages <- page:
 		return nil
@@ -67,9 +82,13 @@ func (q *feedQueue) addPage(ctx context.Context, page feedPage) error {
 
 // takePage returns no events after FeedHeartbeatInterval, and false once the queue is closed and empty.
 func (q *feedQueue) takePage() (events []FeedEvent, isOpen bool) {
+	q.memory.Add(-q.takenSize)
+	q.takenSize = 0
 	select {
 	case page, isOpen := <-q.pages:
-		q.memory.Release(page.reservedSize)
+		q.takenSize = page.size
+		q.size.Add(-int64(page.size))
+		sendSignal(q.takenSignals)
 		return page.events, isOpen
 	case <-time.After(FeedHeartbeatInterval):
 		return nil, true
@@ -80,7 +99,7 @@ func (q *feedQueue) takePage() (events []FeedEvent, isOpen bool) {
 func convertFeedPage(events []feedreader.Event, hasStateIDs bool) (page []FeedEvent, size int) {
 	count := 0
 	for ; count < len(events); count++ {
-		nextSize := size
+		nextSize := size + feedEventOverhead
 		if change := events[count].Change; change != nil {
 			for index := range change.Writes {
 				nextSize += len(change.Writes[index].Key) + len(change.Writes[index].Value) + feedWriteOverhead

@@ -14,14 +14,18 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/membudget"
+	"github.com/puvela/twinkv/internal/net/access"
+	"github.com/puvela/twinkv/internal/net/feedreader"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
 )
 
 const (
 	feedPath = "/v1/feed"
-	// maxFeedCount bounds the feeds that one process forwards. Each has a few buffers of feedBufferSize.
-	maxFeedCount   = 16
+	// feedBufferSize applies while the server's memory allows it.
 	feedBufferSize = 32 << 20
+	// maxRetainedLinesSize is the size up to which the encoding of a page is reused, and not charged.
+	maxRetainedLinesSize = 512 << 10
 )
 
 var errFeedStopped = newRefusal(client.CodeClosed, "the server is shutting down; continue from the last cursor")
@@ -31,17 +35,19 @@ type feedForwarder struct {
 	clients clientSource
 	// awaitAdmission is that of the frontend.
 	awaitAdmission func(context.Context) (context.Context, context.CancelFunc)
-	feedCount      atomic.Int64
+	memory         *membudget.Budget
+	slots          feedSlots
 	// isStopping ends each feed at its next page, because a graceful shutdown would wait for it.
 	isStopping atomic.Bool
 }
 
 // forwardFeed passes each page of request to sendPage, until that fails or the feed ends.
 func (f *feedForwarder) forwardFeed(ctx context.Context, request *twinkvv1.ReadFeedRequest, sendPage func([]client.FeedEvent) error) error {
-	defer f.feedCount.Add(-1)
-	if f.feedCount.Add(1) > maxFeedCount {
-		return newRefusal(client.CodeOverloaded, "the server is forwarding maxFeedCount=%d feeds", maxFeedCount)
+	ctx, releaseSlot, err := f.slots.acquireSlot(context.WithValue(ctx, membudget.ContextKey{}, f.memory), access.GetGuard(ctx).GetName())
+	if err != nil {
+		return err
 	}
+	defer releaseSlot()
 	options, err := client.ParseFeedSnapshots(request.Snapshot, request.Until)
 	if err != nil {
 		return err
@@ -56,10 +62,14 @@ func (f *feedForwarder) forwardFeed(ctx context.Context, request *twinkvv1.ReadF
 	options.BufferSize = feedBufferSize
 	options.RetryTimeout = embedded.GetMaxTimeout() // The caller may know a server that reaches more replicas.
 	for events, err := range guardClient(ctx, embedded).ReadFeedPages(ctx, options) {
-		if err != nil {
+		switch {
+		case errors.Is(context.Cause(ctx), errFeedPreempted):
+			return errFeedPreempted
+		case errors.Is(err, feedreader.ErrCertificateRefused): // It is the server's own, so another server may succeed.
+			return newRefusal(client.CodeUnavailable, "this server cannot read the feed: %s", classifyError(err).Message)
+		case err != nil:
 			return err
-		}
-		if f.isStopping.Load() {
+		case f.isStopping.Load():
 			return errFeedStopped
 		}
 		if err := sendPage(events); err != nil {
@@ -69,8 +79,10 @@ func (f *feedForwarder) forwardFeed(ctx context.Context, request *twinkvv1.ReadF
 	return nil
 }
 
+// ReadFeed cancels a call whose consumer takes no page for writeTimeout. Its library still reads the connection.
 func (s *kvService) ReadFeed(request *twinkvv1.ReadFeedRequest, stream grpc.ServerStreamingServer[twinkvv1.ReadFeedResponse]) error {
 	return convertCallError(stream.Context(), s.feeds.forwardFeed(stream.Context(), request, func(events []client.FeedEvent) error {
+		defer time.AfterFunc(writeTimeout, stream.Context().Value(meteredCallKey{}).(*meteredCall).cancel).Stop()
 		return stream.Send(encodeFeedPage(events))
 	}))
 }
@@ -119,7 +131,7 @@ func (f *feedForwarder) serveHTTP(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	output := &feedResponse{writer: writer, controller: http.NewResponseController(writer), isHead: request.Method == http.MethodHead}
+	output := &feedResponse{writer: writer, memory: f.memory, controller: http.NewResponseController(writer), isHead: request.Method == http.MethodHead}
 	// The request's own context would end when a client half-closes its connection. A write fails once it has gone.
 	err = f.forwardFeed(context.WithoutCancel(request.Context()), feedRequest, output.writePage)
 	if !output.hasHeader && err != nil {
@@ -136,6 +148,7 @@ type feedResponse struct {
 	writer            http.ResponseWriter
 	controller        *http.ResponseController
 	isHead, hasHeader bool
+	memory            *membudget.Budget
 	buffer            []byte
 }
 
@@ -144,7 +157,13 @@ func (r *feedResponse) writePage(events []client.FeedEvent) error {
 	if r.buffer = jsonapi.AppendFeedLines(r.buffer[:0], events); len(events) == 0 {
 		r.buffer = append(r.buffer, ' ')
 	}
-	return r.writeLines(r.buffer)
+	lines := r.buffer
+	if cap(lines) > maxRetainedLinesSize {
+		r.buffer = nil
+		r.memory.Overdraw(int64(cap(lines)))
+		defer r.memory.Release(int64(cap(lines)))
+	}
+	return r.writeLines(lines)
 }
 
 func (r *feedResponse) writeLines(lines []byte) error {
@@ -157,7 +176,8 @@ func (r *feedResponse) writeLines(lines []byte) error {
 	if r.isHead {
 		return http.ErrBodyNotAllowed
 	}
-	if err := r.controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+	// Linux wakes a writer only once a third of its buffer is free, so a deadline would end a slow consumer. setUserTimeout ends a stalled one.
+	if err := r.controller.SetWriteDeadline(time.Time{}); err != nil {
 		return err
 	}
 	if _, err := r.writer.Write(lines); err != nil {

@@ -75,7 +75,7 @@ func (f *frontend) startServers(
 	if err != nil {
 		return topology.Addresses{}, errors.Join(err, grpcListener.Close())
 	}
-	f.feeds.clients, f.feeds.awaitAdmission = f.clients, f.awaitAdmission
+	f.feeds.clients, f.feeds.awaitAdmission, f.feeds.memory = f.clients, f.awaitAdmission, f.memory
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger, f.accessLog)
 	f.httpServer.ConnState = f.drainer.trackHTTPState
 	registerServices(f.grpcServer)

@@ -97,6 +97,18 @@ func (b *Bounds) MarkDiverged(after base.Snapshot) { b.Snapshots = []base.Snapsh
 // IsDiverged reports whether the node has called MarkDiverged.
 func (b *Bounds) IsDiverged() bool { return b.Status == StatusExpired && len(b.Snapshots) > 0 }
 
+// SetKeptSnapshot adds to StatusDropped the last earlier snapshot that the promotions have kept. It uses a field that consumers
+// of version.V5 ignore with that status.
+func (b *Bounds) SetKeptSnapshot(kept base.Snapshot) { b.Snapshots = []base.Snapshot{kept} }
+
+// GetKeptSnapshot returns the argument of SetKeptSnapshot, or zero.
+func (b *Bounds) GetKeptSnapshot() base.Snapshot {
+	if b.Status != StatusDropped || len(b.Snapshots) == 0 {
+		return base.Snapshot{}
+	}
+	return b.Snapshots[0]
+}
+
 // MakePage returns the result of the query.
 func (b *Bounds) MakePage() command.Page {
 	data := codec.AppendUvarint(codec.AppendUvarint([]byte{byte(b.Status)}, b.Generation), b.SafeEpoch)

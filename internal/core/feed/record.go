@@ -70,6 +70,15 @@ type Write struct {
 	Version base.Version
 	// ExpiresAt is in Unix milliseconds, or zero for a permanent key.
 	ExpiresAt int64
+	// Omitted is nil unless a consumer has dropped Value to save memory. It is never encoded.
+	Omitted *ValueLocation
+}
+
+// ValueLocation says where a value of Size bytes can be read again.
+type ValueLocation struct {
+	ShardPosition
+	// SkipCount writes precede it from that position on.
+	SkipCount, Size int
 }
 
 // Record is the commit record of one transaction in one shard. A part has no Writes if it has only conditions, or if none

@@ -19,6 +19,10 @@ type ShardReader struct {
 	IsComplete bool
 	// Records are in log order. The last one may lack writes until IsComplete is set. The caller may remove the others.
 	Records []Record
+	// LastWriteIndex is the number of writes in the last page before the last one that it has added to Records, or -1.
+	LastWriteIndex int
+	// CounterSize approximates the memory of the sums.
+	CounterSize int
 
 	// placement is that of the transaction of the last item.
 	placement    placement
@@ -35,6 +39,9 @@ const (
 	placementAfter
 )
 
+// counterOverhead is the memory of a counter in a ShardReader, without its key.
+const counterOverhead = 128
+
 type counterState struct {
 	key []byte
 	// sum and expiresAt are those at Window.To, if isChanged is set. laterAmount sums the deltas with placementAfter so far.
@@ -45,6 +52,8 @@ type counterState struct {
 // AddPage takes the result for r.Next, which must have StatusOK, and the Response.StateID of its Page.
 func (r *ShardReader) AddPage(window Window, page *ShardPage, stateID base.StateID) error {
 	var item Item
+	var writeCount int
+	r.LastWriteIndex = -1
 	for reader := codec.MakeReader(page.Items); reader.GetRemaining() > 0; {
 		if item.readFrom(&reader); reader.GetError() != nil || !item.HasHeader && r.placement == placementUnknown {
 			return fmt.Errorf("%w: item of the change feed after position=%+v", codec.ErrMalformed, r.Next)
@@ -53,11 +62,36 @@ func (r *ShardReader) AddPage(window Window, page *ShardPage, stateID base.State
 			r.addHeader(window, &item.Header, stateID)
 		}
 		if len(item.Write.Key) > 0 {
-			r.addWrite(&item)
+			if r.addWrite(&item); r.placement == placementInside {
+				r.LastWriteIndex = writeCount
+			}
+			writeCount++
 		}
 	}
 	r.Next, r.IsComplete = page.Next, page.Next == Position{}
 	return nil
+}
+
+// FindValue takes the result for l.Position, which must have StatusOK. If that ends before the value, it advances l. The
+// returned write aliases page.
+func (l *ValueLocation) FindValue(page *ShardPage) (_ Write, isFound bool, _ error) {
+	var item Item
+	for reader := codec.MakeReader(page.Items); reader.GetRemaining() > 0; {
+		switch item.readFrom(&reader); {
+		case reader.GetError() != nil:
+			return Write{}, false, fmt.Errorf("%w: item of the change feed after position=%+v", codec.ErrMalformed, l.Position)
+		case len(item.Write.Key) == 0:
+		case l.SkipCount == 0:
+			return item.Write, true, nil
+		default:
+			l.SkipCount--
+		}
+	}
+	if page.Next == (Position{}) {
+		return Write{}, false, fmt.Errorf("%w: the window ends before a write that follows position=%+v", codec.ErrMalformed, l.Position)
+	}
+	l.Position = page.Next
+	return Write{}, false, nil
 }
 
 func (r *ShardReader) addHeader(window Window, header *Header, stateID base.StateID) {
@@ -98,6 +132,7 @@ func (r *ShardReader) addWrite(item *Item) {
 		}
 		index, r.counters = len(r.counters), append(r.counters, counterState{key: bytes.Clone(write.Key)})
 		r.indexesByKey[string(write.Key)] = index
+		r.CounterSize += 2*len(write.Key) + counterOverhead
 	}
 	counter := &r.counters[index]
 	if r.placement == placementAfter {

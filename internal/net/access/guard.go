@@ -48,6 +48,14 @@ func GetGuard(ctx context.Context) *Guard {
 	return guard
 }
 
+// GetName returns that of the caller's certificate, or "" without TLS.
+func (g *Guard) GetName() string {
+	if g == nil {
+		return ""
+	}
+	return g.identity.Name
+}
+
 // CheckRole returns a security.ErrForbidden, and records it, unless the caller's role includes required.
 func (g *Guard) CheckRole(operation string, required security.Role) error {
 	if g == nil {

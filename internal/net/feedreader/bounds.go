@@ -47,6 +47,9 @@ type boundsPoller struct {
 	refusedSince time.Duration
 	// isolatedSince is zero unless only one node answers, and has no snapshot. That is how a forwarding node sees its own isolation.
 	isolatedSince time.Duration
+	// primarySilentSince is the first failure of a primary node since one has answered or any has had a snapshot, or zero. Only a feed
+	// that includes a single site sets it: the other site cannot know whether that feed has a pause.
+	primarySilentSince time.Duration
 	// passStatuses has an element for each status in the current pass over all nodes.
 	passStatuses map[feed.Status]bool
 }
@@ -72,8 +75,10 @@ func (p *boundsPoller) pollIfDue(request feed.BoundsRequest, handleBounds func(*
 		return
 	}
 	p.isInFlight = true
-	nodes := listNodes(p.caller.router.GetTopology())
+	current := p.caller.router.GetTopology()
+	nodes := listNodes(current)
 	node := nodes[p.nodeIndex%len(nodes)]
+	isPrimary := current.FindNode(node).Site == current.PrimarySite
 	query := request.MakeQuery()
 	query.Key = p.prefix
 	p.caller.submitQuery(node, query, func(answer result) (err error) {
@@ -92,8 +97,13 @@ func (p *boundsPoller) pollIfDue(request feed.BoundsRequest, handleBounds func(*
 			}
 			err = fmt.Errorf("status=%s", bounds.Status)
 		default:
-			p.recordSuccess(len(bounds.Snapshots) > 0, len(nodes))
+			if p.recordSuccess(len(bounds.Snapshots) > 0, len(nodes)); isPrimary || len(bounds.Snapshots) > 0 {
+				p.primarySilentSince = 0
+			}
 			return handleBounds(&bounds)
+		}
+		if isPrimary && request.IncludesSingleSite {
+			p.primarySilentSince = cmp.Or(p.primarySilentSince, p.caller.getTime())
 		}
 		if status := p.recordFailure(fmt.Errorf("list the snapshots at node=%d: %w", node, err), len(nodes)); status != feed.StatusUnavailable {
 			return handleBounds(&feed.Bounds{Status: status})
@@ -157,10 +167,17 @@ func (p *boundsPoller) recordFailure(cause error, nodeCount int) feed.Status {
 	}
 }
 
-// checkRetryTimeout fails once no poll has succeeded for timeout, or only at an isolated node.
+// checkRetryTimeout fails once no poll has succeeded for timeout, or only at an isolated node or site. No timeout applies
+// to a refused certificate.
 func (p *boundsPoller) checkRetryTimeout(timeout time.Duration) error {
 	now := p.caller.getTime()
-	if p.failureCount > 0 && now-p.failingSince > timeout || p.isolatedSince != 0 && now-p.isolatedSince > timeout {
+	if p.failureCount > 0 && now-p.failingSince > confirmationDelay {
+		if err := p.caller.findCertificateRefusal(); err != nil {
+			return err
+		}
+	}
+	hasTimedOut := func(since time.Duration) bool { return since != 0 && now-since > timeout }
+	if p.failureCount > 0 && now-p.failingSince > timeout || hasTimedOut(p.isolatedSince) || hasTimedOut(p.primarySilentSince) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, p.lastFailure)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package feedreader
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/net/router"
+	"github.com/puvela/twinkv/internal/net/security"
 )
 
 const (
@@ -82,6 +84,9 @@ func (c *caller) handleResults() error {
 		if err := finished.result.getFinalError(); err != nil {
 			return err
 		}
+		if errors.Is(finished.result.err, router.ErrNodeRefused) {
+			finished.result.err = cmp.Or(c.router.GetHandshakeError(finished.Node), finished.result.err)
+		}
 		if errors.Is(finished.result.err, router.ErrTimeout) {
 			c.avoidedUntil[finished.Node] = c.getTime() + avoidanceDuration
 		}
@@ -90,6 +95,19 @@ func (c *caller) handleResults() error {
 		}
 	}
 	return nil
+}
+
+// findCertificateRefusal returns the refusal of a node, if the last handshake of every node has failed.
+func (c *caller) findCertificateRefusal() (refusal error) {
+	for _, node := range listNodes(c.router.GetTopology()) {
+		switch err := c.router.GetHandshakeError(node); {
+		case err == nil:
+			return nil
+		case security.IsRefusalByPeer(err):
+			refusal = fmt.Errorf("%w: node=%d: %w", ErrCertificateRefused, node, err)
+		}
+	}
+	return refusal
 }
 
 func (c *caller) isAvoided(node base.NodeID) bool {

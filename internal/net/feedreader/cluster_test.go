@@ -51,6 +51,8 @@ type testCluster struct {
 	onlyServingNode base.NodeID
 	getStatus       func(base.NodeID, base.ShardID) feed.Status
 	readCounts      map[base.NodeID]int
+	dialErrors      map[base.NodeID]error
+	connections     map[base.NodeID]net.Conn
 }
 
 type loggedItem struct {
@@ -72,7 +74,8 @@ func runClusterWithShards(t *testing.T, shardCount int, test func(*testing.T, *t
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
 			t: t, lastEpoch: 1, safeEpoch: base.MaxEpoch - 1, readCounts: map[base.NodeID]int{}, logs: map[base.ShardID][]loggedItem{},
-			topology:     &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, learnerID}}, shardCount)},
+			topology:   &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, learnerID}}, shardCount)},
+			dialErrors: map[base.NodeID]error{}, connections: map[base.NodeID]net.Conn{},
 			adjustBounds: func(feed.BoundsRequest, *feed.Bounds) {},
 			getStatus:    func(base.NodeID, base.ShardID) feed.Status { return feed.StatusOK },
 		}
@@ -84,7 +87,13 @@ func runClusterWithShards(t *testing.T, shardCount int, test func(*testing.T, *t
 		}
 		c.router = router.New(router.Options{
 			Environment: streamdriver.New(func(_ context.Context, node topology.Node) (net.Conn, error) {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				if err := c.dialErrors[node.ID]; err != nil {
+					return nil, err
+				}
 				clientEnd, serverEnd := net.Pipe()
+				c.connections[node.ID] = serverEnd
 				servers[node.ID].AddConnection(serverEnd)
 				return clientEnd, nil
 			}),
@@ -94,6 +103,15 @@ func runClusterWithShards(t *testing.T, shardCount int, test func(*testing.T, *t
 		t.Cleanup(c.router.Close)
 		test(t, c)
 	})
+}
+
+// setDialError closes the connection to node, and fails the further ones.
+func (c *testCluster) setDialError(node base.NodeID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.dialErrors[node] = err; c.connections[node] != nil {
+		_ = c.connections[node].Close()
+	}
 }
 
 // addEpoch adds count transactions that each write a key in two shards, a third of them in shard 0, and then a snapshot.
@@ -155,14 +173,18 @@ func (n testNode) readShards(query *command.Query) command.Page {
 	assert.NoError(n.t, err)
 	n.readCounts[n.id]++
 	page := make(feed.Page, min(len(request.Shards), testShardCount/2))
+	pageSize := 0
 	for pageIndex := range page {
+		if pageSize >= feed.MaxPageSize {
+			return page[:pageIndex].MakePage()
+		}
 		shard, result := request.Shards[pageIndex], &page[pageIndex]
 		if result.Status = n.getStatus(n.id, shard.Shard); result.Status == statusSilent {
 			return command.Page{}
 		}
 		log := n.logs[shard.Shard]
 		for index := int(shard.Position.Index); result.Status == feed.StatusOK && index < len(log) && log[index].epoch < request.To.Epoch; index++ {
-			if len(result.Items) >= request.ShardSizeLimit {
+			if len(result.Items) >= min(request.ShardSizeLimit, feed.MaxPageSize-pageSize) {
 				result.Next.Index = base.LogIndex(index)
 				break
 			}
@@ -170,6 +192,7 @@ func (n testNode) readShards(query *command.Query) command.Page {
 				result.Items = log[index].AppendTo(result.Items)
 			}
 		}
+		pageSize += len(result.Items)
 	}
 	return page.MakePage()
 }

@@ -17,11 +17,13 @@ var ErrFinished = errors.New("the feed has reached its last snapshot")
 
 // The failures of a Reader, besides command.ErrInvalid, command.ErrLimitExceeded and router.ErrClosed.
 var (
-	ErrDisabled    = errors.New("the change feed is disabled; enable it with 'twinkv settings set --feed-retention 24h'")
-	ErrExpired     = errors.New("the cursor is older than feed_retention or than the start of the feed, or a nearly full disk has dropped its changes")
-	ErrLost        = errors.New("the changes after the cursor cannot be delivered")
-	ErrForbidden   = errors.New("the certificate does not permit the change feed of this prefix")
-	ErrUnavailable = errors.New("the change feed is unavailable; continue from the last cursor")
+	ErrDisabled           = errors.New("the change feed is disabled; enable it with 'twinkv settings set --feed-retention 24h'")
+	ErrExpired            = errors.New("the cursor is older than feed_retention or than the start of the feed, or a nearly full disk has dropped its changes")
+	ErrLost               = errors.New("the changes after the cursor cannot be delivered")
+	ErrForbidden          = errors.New("the certificate does not permit the change feed of this prefix")
+	ErrCertificateRefused = errors.New("the nodes refuse the certificate, which may be expired or revoked")
+	ErrOverloaded         = errors.New("no buffer memory of the server is free for the feed; continue from the last cursor, or read it with the Go client or the CLI")
+	ErrUnavailable        = errors.New("the change feed is unavailable; continue from the last cursor")
 )
 
 // Cursor is a position in the feed.
@@ -99,17 +101,8 @@ type Change struct {
 	// StateID is the highest of its records.
 	StateID base.StateID
 	Writes  []feed.Write
-}
-
-// writeOverhead approximates the memory of a write, with its share of a Change, apart from its key and value.
-const writeOverhead = 192
-
-func computeSize(writes []feed.Write) int {
-	size := max(len(writes), 1) * writeOverhead
-	for index := range writes {
-		size += len(writes[index].Key) + len(writes[index].Value)
-	}
-	return size
+	// isInPage is set, until the end of its response, for a change that aliases that.
+	isInPage bool
 }
 
 // The first character of an ID separates the three forms.

@@ -73,7 +73,7 @@ func (j *joiner) addRecord(shard base.ShardID, record *feed.Record) {
 	}
 	change.ID = makeEntryID(shard, &record.Header)
 	if len(j.lastGroups) == 0 || !slices.ContainsFunc(record.Writes, j.isKeyHeld) {
-		change.Writes = record.Writes
+		change.Writes, change.isInPage = record.Writes, true
 		j.deliverChange(&change)
 		return
 	}
@@ -109,15 +109,18 @@ func (j *joiner) holdChange(change Change) *heldChange {
 	return held
 }
 
-// holdWrites copies the keys and values, which would otherwise keep their whole page in memory.
+// estimateMemory adds the indexes of j to heldSize.
+func (j *joiner) estimateMemory() int {
+	return j.heldSize + j.held.Len()*heldChangeOverhead + len(j.lastGroups)*writeGroupOverhead
+}
+
 func (j *joiner) holdWrites(held *heldChange, shard base.ShardID, writes []feed.Write) {
 	size := computeSize(writes)
 	j.heldSize, j.heldSizes[shard] = j.heldSize+size, j.heldSizes[shard]+size
 	held.parts = append(held.parts, heldPart{shard, writes})
+	detachWrites(writes)
 	for index := range writes {
-		write := &writes[index]
-		write.Key, write.Value = slices.Clone(write.Key), slices.Clone(write.Value)
-		if write.Operation != feed.OperationDelta {
+		if write := &writes[index]; write.Operation != feed.OperationDelta {
 			j.joinGroup(held, write.Key, false)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
@@ -23,7 +24,8 @@ const (
 // Options configure a Reader.
 type Options struct {
 	// Start is the cursor after which the feed begins. For the zero value, the Reader takes a snapshot, which is its first cursor.
-	// It takes no second one, because that would skip the changes between the two.
+	// It takes no second one, because that would skip the changes between the two. If a promotion drops it before its delivery,
+	// the first cursor is the last earlier snapshot that the promotion has kept.
 	Start Cursor
 	// Until, unless it is zero, is the snapshot of the last cursor. It needs a Start.
 	Until              base.Snapshot
@@ -31,6 +33,8 @@ type Options struct {
 	IncludesSingleSite bool
 	// BufferSize bounds the bytes of the unread pages, those of the undelivered changes, and usually those of the held ones.
 	BufferSize int
+	// Memory, unless it is nil, is charged for all of those, and can lower the buffer size.
+	Memory *membudget.Share
 	// RetryTimeout, unless it is zero, bounds the time for which requests fail. A paused feed is no failure.
 	RetryTimeout time.Duration
 	// Wake asks for a call of Poll. It can run on any thread, also within Poll, and must not block.
@@ -41,6 +45,7 @@ type Options struct {
 type Reader struct {
 	options Options
 	caller  *caller
+	memory  memoryAccount
 	poller  boundsPoller
 	starter starter
 	// position is the snapshot of the last cursor. isPositionDelivered is false while that is one of starter.
@@ -64,6 +69,7 @@ func New(requestRouter *router.Router, options Options) *Reader {
 	options.BufferSize, options.RetryTimeout = cmp.Or(options.BufferSize, DefaultBufferSize), cmp.Or(options.RetryTimeout, math.MaxInt64)
 	calls := &caller{router: requestRouter, wake: options.Wake, avoidedUntil: map[base.NodeID]time.Duration{}}
 	r := &Reader{options: options, caller: calls, poller: boundsPoller{caller: calls, prefix: options.Prefix}, starter: starter{caller: calls}, maxSpan: 1}
+	r.memory = memoryAccount{share: options.Memory, caller: calls}
 	r.moveTo(options.Start)
 	r.isPositionDelivered = !r.position.IsZero()
 	if r.err = validateOptions(&options, requestRouter.GetTopology().ClusterID); r.err == nil && r.hasReachedUntil() {
@@ -103,7 +109,15 @@ func (r *Reader) Poll() (events []Event, err error) {
 // Close stops the timer. Options.Wake can still run for the unanswered requests.
 func (r *Reader) Close() { r.caller.stopTimer() }
 
+// GetBufferSize returns the part of Options.BufferSize that Options.Memory allows now.
+func (r *Reader) GetBufferSize() int {
+	return min(r.options.BufferSize, max(r.options.Memory.GetTargetSize()/bufferCount, minBufferSize))
+}
+
 func (r *Reader) advanceFeed() error {
+	if r.window != nil {
+		r.window.bufferSize = r.GetBufferSize()
+	}
 	if err := r.caller.handleResults(); err != nil {
 		return err
 	}
@@ -114,11 +128,15 @@ func (r *Reader) advanceFeed() error {
 		r.starter.createSnapshotIfDue(r.options.RetryTimeout, func(snapshot base.Snapshot) { r.moveTo(Cursor{Snapshot: snapshot}) })
 		return nil
 	}
-	if r.window == nil && len(r.snapshots) > 0 && !r.isUntilUnlisted() {
+	windowSize := len(r.caller.router.GetTopology().Layouts)*shardOverhead + feed.MaxPageSize
+	if r.window == nil && len(r.snapshots) > 0 && !r.isUntilUnlisted() && r.memory.allowsGrowth(windowSize) {
 		r.startWindow()
 	}
 	if r.window != nil {
 		r.window.sendRequests()
+	}
+	if err := r.memory.checkRetryTimeout(r.options.RetryTimeout); err != nil {
+		return err
 	}
 	if r.window != nil && r.window.stalledSince == 0 {
 		return nil
@@ -150,7 +168,8 @@ func (r *Reader) discardWindow() {
 	if r.window != nil {
 		r.window.isDiscarded = true
 	}
-	r.window, r.isWindowExposed = nil, false
+	r.window, r.isWindowExposed, r.memory.blockedSince = nil, false, 0
+	r.memory.setSize(0)
 }
 
 // convertRefusal takes a final status of snapshot other than feed.StatusDropped.
@@ -168,6 +187,10 @@ func convertRefusal(status feed.Status, snapshot base.Snapshot) error {
 }
 
 func (r *Reader) handleBounds(bounds *feed.Bounds) error {
+	if kept := bounds.GetKeptSnapshot(); !r.isPositionDelivered && !kept.IsZero() {
+		r.moveTo(Cursor{Snapshot: kept})
+		return nil
+	}
 	if bounds.Status == feed.StatusDropped {
 		return r.rollBack()
 	}
@@ -233,7 +256,7 @@ func (r *Reader) startWindow() {
 	end := r.snapshots[r.windowSpan-1]
 	request := feed.ReadRequest{Window: feed.Window{From: r.position, To: end}, Generation: r.generation, Prefix: r.options.Prefix}
 	request.NeedsPrimaryCopy = !r.options.IncludesSingleSite
-	r.window = newWindowReader(r.caller, request, r.options.BufferSize)
+	r.window = newWindowReader(r.caller, &r.memory, request, r.GetBufferSize())
 }
 
 // deliverChanges delivers a window at once if it fits in the buffer. Otherwise it shortens the window if it can, or else
@@ -243,18 +266,23 @@ func (r *Reader) deliverChanges() error {
 	if window == nil {
 		return nil
 	}
-	if window.unfinishedCount == 0 {
+	if window.unfinishedCount == 0 && !window.isJoined {
+		if err := window.finishJoining(); err != nil {
+			return err
+		}
+	}
+	if window.advanceLoader(); window.isJoined && len(window.loader.changes) == 0 {
 		return r.finishWindow()
 	}
-	if r.windowSpan > 1 && window.changeSize+window.joiner.heldSize > r.options.BufferSize {
+	if r.windowSpan > 1 && window.getRetainedSize() > window.bufferSize {
 		r.maxSpan = max(r.windowSpan/4, 1)
 		r.discardWindow()
 		return nil
 	}
-	if r.isWindowExposed || window.changeSize > r.options.BufferSize {
+	if r.isWindowExposed || window.changeSize > window.bufferSize {
 		r.exposeChanges()
 	}
-	return window.checkLimits(r.options.RetryTimeout)
+	return window.checkRetryTimeout(r.options.RetryTimeout)
 }
 
 func (r *Reader) exposeChanges() {
@@ -271,9 +299,6 @@ func (r *Reader) exposeChanges() {
 
 func (r *Reader) finishWindow() error {
 	window := r.window
-	if err := window.finishWindow(); err != nil {
-		return err
-	}
 	r.exposeChanges()
 	r.discardWindow()
 	r.position = window.request.To
@@ -284,7 +309,7 @@ func (r *Reader) finishWindow() error {
 	r.events = append(r.events, Event{Kind: EventCursor, Cursor: cursor})
 	r.snapshots = slices.DeleteFunc(r.snapshots, func(listed base.Snapshot) bool { return compareSnapshots(listed, r.position) <= 0 })
 	// The next window aims at half of the buffer.
-	r.maxSpan = max(min(2*r.windowSpan, r.windowSpan*(r.options.BufferSize/2)/max(window.totalSize, 1)), 1)
+	r.maxSpan = max(min(2*r.windowSpan, r.windowSpan*(window.bufferSize/2)/max(window.totalSize, 1)), 1)
 	if r.hasReachedUntil() {
 		return ErrFinished
 	}

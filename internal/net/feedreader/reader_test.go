@@ -1,21 +1,24 @@
 package feedreader
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func (c *testCluster) requireEachTransferOnce(events []Event, err error) {
@@ -87,28 +90,88 @@ func TestMemoryIsBoundedInWindowOfManyBuffers(t *testing.T) {
 	})
 }
 
-// Each page has at least one write of its shard, so nearly all parts are held before the first transaction is complete.
-// The sizes are 1/32 of those of a server's buffer and of the largest transaction.
-func TestKnownIssueFeedCannotPassLargeMultiTagTransactions(t *testing.T) {
-	const bufferSize, transactionCount, partCount, valueSize = 1 << 20, 100, 64, 2 << 10
-	runClusterWithShards(t, transactionCount*partCount, func(t *testing.T, c *testCluster) {
-		for shard := range base.ShardID(transactionCount * partCount) {
-			home := shard % transactionCount
-			header := feed.Header{Attempt: transaction.AttemptID{Term: 1, Sequence: 1, Home: home}, CommitEpoch: 1}
-			if shard == home {
-				header.PartCount = partCount
+// addLargeTransactions adds transactions with writeCount values in each of partCount shards. Each value starts with its key.
+func (c *testCluster) addLargeTransactions(transactionCount, partCount, writeCount, valueSize int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range transactionCount {
+		c.transferCount++
+		shards := random.Perm(len(c.topology.Layouts))[:partCount]
+		header := feed.Header{CommitEpoch: c.lastEpoch, Index: base.LogIndex(c.transferCount)}
+		if partCount > 1 {
+			header.Attempt, header.PartCount = transaction.AttemptID{Term: 1, Sequence: uint64(c.transferCount), Home: base.ShardID(shards[0])}, partCount
+		}
+		for _, shard := range shards {
+			for index := range writeCount {
+				write := feed.Write{Key: fmt.Appendf(nil, "%d/%d", shard, index), Value: make([]byte, valueSize), Version: base.Version(c.transferCount)}
+				copy(write.Value, fmt.Sprint(write.Key, write.Version))
+				item := feed.Item{HasHeader: index == 0, IsPart: header.IsPart(), Header: header, Write: write}
+				c.logs[base.ShardID(shard)] = append(c.logs[base.ShardID(shard)], loggedItem{c.lastEpoch, item})
 			}
-			write := feed.Write{Key: fmt.Append(nil, shard), Value: make([]byte, valueSize)}
-			c.logs[shard] = []loggedItem{{1, feed.Item{HasHeader: true, IsPart: true, Header: header, Write: write}}}
+			header.PartCount = 0
 		}
-		c.addEpoch(0)
-		events, err := c.readAll(Options{BufferSize: 32 * bufferSize}, nil)
-		require.ErrorIs(t, err, ErrFinished)
-		require.Len(t, events, transactionCount+1)
-		if _, err = c.readAll(Options{BufferSize: bufferSize}, nil); !errors.Is(err, ErrFinished) {
-			require.ErrorIs(t, err, command.ErrLimitExceeded)
+	}
+}
+
+// checkLargeTransactions requires each one whole and once, and the writes of each key in order.
+func (c *testCluster) checkLargeTransactions(events []Event, err error) {
+	require.ErrorIs(c.t, err, ErrFinished)
+	require.Len(c.t, events, c.transferCount+1)
+	versionsByKey, missingCount := map[string]base.Version{}, 0
+	for _, log := range c.logs {
+		missingCount += len(log)
+	}
+	for _, event := range events[:c.transferCount] {
+		require.False(c.t, event.Change.IsPartial)
+		for _, write := range event.Change.Writes {
+			require.True(c.t, bytes.HasPrefix(write.Value, fmt.Append(nil, write.Key, write.Version)), "key=%s", write.Key)
+			require.Greater(c.t, write.Version, versionsByKey[string(write.Key)])
+			versionsByKey[string(write.Key)], missingCount = write.Version, missingCount-1
 		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, ErrFinished) })
+	}
+	require.Zero(c.t, missingCount)
+}
+
+// Each window has at least 1.5 times the memory, and each page at least one write of its shard.
+func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
+	const memorySize = 16 << 20
+	for name, test := range map[string]struct{ shardCount, transactionCount, partCount, writeCount, valueSize int }{
+		"one large value in many shards": {2000, 40, 64, 1, 16 << 10},
+		"large values in two shards":     {200, 100, 2, 10, 16 << 10},
+		"small values in two shards":     {4, 100, 2, 200, 500},
+		"small values in one shard":      {200, 200, 1, 200, 500},
+		"one large value in one shard":   {200, 400, 1, 1, 100 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runClusterWithShards(t, test.shardCount, func(t *testing.T, c *testCluster) {
+				c.addLargeTransactions(test.transactionCount, test.partCount, test.writeCount, test.valueSize)
+				c.addLargeTransactions(20, 1, 1, 100)
+				c.addEpoch(0)
+				callCount, budget := 0, membudget.New(memorySize)
+				c.getStatus = func(base.NodeID, base.ShardID) feed.Status {
+					callCount++
+					return map[int]feed.Status{0: feed.StatusUnavailable}[callCount%17]
+				}
+				c.checkLargeTransactions(c.readAll(Options{Memory: budget.OpenShare(), RetryTimeout: time.Second}, func(reader *Reader, _ []Event) {
+					require.False(t, budget.IsOverdrawn())
+					require.True(t, reader.window == nil || reader.memory.chargedSize >= reader.window.getRetainedSize())
+				}))
+				require.True(t, budget.TryAcquire(memorySize))
+			})
+		})
+	}
+}
+
+func TestReaderWaitsForMemoryAndThenFailsAsOverloaded(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(50)
+		budget := membudget.New(16 << 20)
+		options := Options{Memory: budget.OpenShare(), RetryTimeout: 10 * time.Second}
+		require.True(t, budget.TryAcquire(16<<20))
+		_, err := c.readAll(options, nil)
+		require.ErrorIs(t, err, ErrOverloaded)
+		require.Empty(t, c.readCounts)
+		time.AfterFunc(5*time.Second, func() { budget.Release(16 << 20) })
+		c.requireEachTransferOnce(c.readAll(options, nil))
 	})
 }
 
@@ -191,6 +254,39 @@ func TestIsolatedNodeIsNoPause(t *testing.T) {
 		c.safeEpoch, c.onlyServingNode = 1, 2
 		_, err := c.readAll(Options{RetryTimeout: 10 * time.Second}, nil)
 		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}
+
+func TestIsolatedSecondarySiteIsPauseOnlyOfDefaultFeed(t *testing.T) {
+	for includesSingleSite, expectedError := range map[bool]error{false: nil, true: ErrUnavailable} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			c.topology.Nodes[2].Site, c.topology.Nodes[3].Site = c.topology.PrimarySite+1, c.topology.PrimarySite+1
+			c.setDialError(1, io.EOF)
+			options := Options{Start: Cursor{Snapshot: makeSnapshot(1)}, IncludesSingleSite: includesSingleSite, RetryTimeout: 10 * time.Second}
+			_, err := c.readFeed(options, nil)
+			require.NoError(t, err, "one primary node answers")
+			c.setDialError(2, io.EOF)
+			_, err = c.readFeed(options, nil)
+			require.ErrorIs(t, err, expectedError)
+		})
+	}
+}
+
+func TestRefusedCertificateEndsFeedWithoutTimeout(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		refusal := &net.OpError{Op: "remote error", Err: errors.New("tls: expired certificate")}
+		c.setDialError(1, io.EOF)
+		c.setDialError(2, refusal)
+		c.setDialError(3, refusal)
+		options := Options{Start: Cursor{Snapshot: makeSnapshot(1)}}
+		_, err := c.readFeed(options, nil)
+		require.NoError(t, err, "one node accepts the certificate")
+		c.setDialError(learnerID, refusal)
+		for _, options := range []Options{options, {}} {
+			_, err = c.readFeed(options, nil)
+			require.ErrorIs(t, err, ErrCertificateRefused)
+			require.ErrorIs(t, err, refusal)
+		}
 	})
 }
 

@@ -41,6 +41,9 @@ func (s *starter) recordFailure(cause error, retryTimeout time.Duration) error {
 	if s.nextAttemptAt = now + maxBackoff; s.failingSince == 0 {
 		s.failingSince = now
 	}
+	if err := s.caller.findCertificateRefusal(); err != nil {
+		return err
+	}
 	if now-s.failingSince > retryTimeout {
 		return fmt.Errorf("%w: take the first snapshot: %s", ErrUnavailable, cause.Error())
 	}

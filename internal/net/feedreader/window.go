@@ -7,15 +7,14 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
 )
 
 const (
 	maxRequestCountPerNode = 4
 	minShardSizeLimit      = 512
-	// maxHeldSizeFactor times the buffer size bounds the transactions that wait for a part.
-	maxHeldSizeFactor = 8
+	// An open record above its shard's share of the buffer, and above minUrgentSize, is completed before other shards continue.
+	minUrgentSize = 2 << 10
 	// Each pass with a multiple of fullPassPeriod as its number asks all nodes, because a layout changes before its new nodes
 	// have copied the shard.
 	fullPassPeriod = 4
@@ -23,27 +22,35 @@ const (
 	maxSumCount = 500
 )
 
-// windowReader reads all shards of one window. Each unfinished shard is in one request, or in one of its queues.
+// windowReader reads all shards of one window. Each unfinished read is in one request, or in one of its queues.
 //
-// A window can be much larger than the buffer, because no snapshot is taken while a shard has no leader. The shards must then
-// advance together, or the joiner would hold most of the window. A shard that is ahead has many parts that wait for others.
-// So while the joiner exceeds the buffer, only the shards with few held parts continue.
+// A window can be much larger than the buffer, because no snapshot is taken while a shard has no leader. Three rules bound it:
+//   - The shards must advance together, or the joiner would hold most of the window. A shard that is ahead has many parts
+//     that wait for others. So while the joiner exceeds the buffer, only the shards with few held parts continue.
+//   - Each page has at least one write. Beyond the buffer, a value that exceeds the limit of its page is therefore dropped,
+//     and read again once its transaction is next.
+//   - A page can end within a record. The rest of a large one is urgent, or every shard would have one in memory.
 type windowReader struct {
 	caller     *caller
+	memory     *memoryAccount
 	request    feed.ReadRequest
 	bufferSize int
 	joiner     *joiner
+	loader     valueLoader
 	shards     []shardState
 	// nodes are indexed by their ID.
 	nodes                         []nodeQueue
 	requestCount, unfinishedCount int
+	// openSize sums shardState.openSize, urgentSize that of the shards with an urgent read, and counterSize feed.ShardReader.CounterSize.
+	openSize, urgentSize, counterSize int
 	// parked wait for the other shards, and delayed for retryAt.
-	parked, delayed []base.ShardID
+	parked, delayed []*shardRead
 	retryAt         time.Duration
 	// stalledSince is the end of the first failed pass since the last page, or zero. lastFailure is that of any shard.
 	stalledSince time.Duration
 	lastFailure  error
-	isDiscarded  bool
+	// isJoined is set once the joiner has delivered all changes.
+	isJoined, isDiscarded bool
 
 	// changes are not taken yet, and have changeSize bytes. totalSize includes the taken ones.
 	changes               []*Change
@@ -56,6 +63,18 @@ type windowReader struct {
 
 type shardState struct {
 	reader feed.ShardReader
+	read   shardRead
+	// openSize is that of the last of reader.Records, which may lack writes.
+	openSize int
+}
+
+// shardRead asks for the next page of shard, or for an omitted value.
+type shardRead struct {
+	shard base.ShardID
+	// omitted is nil, or the write that lacks its value.
+	omitted *feed.Write
+	// urgentLimit is the feed.ReadRequest.ShardSizeLimit of an urgent read, and otherwise zero.
+	urgentLimit int
 	// failure is nil unless a request has failed since the last page.
 	failure *shardFailure
 }
@@ -68,24 +87,56 @@ type shardFailure struct {
 }
 
 type nodeQueue struct {
-	shards       []base.ShardID
-	requestCount int
+	// The last of urgent is next, and otherwise the first of regular.
+	urgent, regular []*shardRead
+	requestCount    int
 }
 
 // newWindowReader takes a request without shards.
-func newWindowReader(caller *caller, request feed.ReadRequest, bufferSize int) *windowReader {
+func newWindowReader(caller *caller, memory *memoryAccount, request feed.ReadRequest, bufferSize int) *windowReader {
 	shardCount := len(caller.router.GetTopology().Layouts)
-	w := &windowReader{caller: caller, request: request, bufferSize: bufferSize, shards: make([]shardState, shardCount), unfinishedCount: shardCount}
+	w := &windowReader{
+		caller: caller, memory: memory, request: request, bufferSize: bufferSize, shards: make([]shardState, shardCount), unfinishedCount: shardCount,
+	}
 	w.joiner = newJoiner(shardCount, w.addChange)
 	for shard := range base.ShardID(shardCount) {
-		w.enqueueShard(shard)
+		w.shards[shard].read.shard = shard
+		w.enqueueRead(&w.shards[shard].read)
 	}
 	return w
 }
 
+// getRetainedSize returns that of the writes that are read and not taken.
+func (w *windowReader) getRetainedSize() int {
+	return w.changeSize + w.loader.size + w.joiner.heldSize + w.openSize
+}
+
+func (w *windowReader) updateCharge() {
+	w.memory.setSize(w.changeSize + w.loader.size + w.joiner.estimateMemory() + w.openSize + w.counterSize +
+		len(w.shards)*shardOverhead + w.requestCount*feed.MaxPageSize)
+}
+
 func (w *windowReader) addChange(change *Change) {
+	if !w.loader.addChange(change) {
+		w.addLoadedChange(change)
+	}
+}
+
+func (w *windowReader) addLoadedChange(change *Change) {
 	size := computeSize(change.Writes)
 	w.changes, w.changeSize, w.totalSize = append(w.changes, change), w.changeSize+size, w.totalSize+size
+}
+
+// advanceLoader finishes a batch of the loader if it can, and starts the next one.
+func (w *windowReader) advanceLoader() {
+	for len(w.loader.changes) > 0 && w.loader.missingCount == 0 {
+		for _, change := range w.loader.takeBatch() {
+			w.addLoadedChange(change)
+		}
+		for _, write := range w.loader.startBatch(w.bufferSize / 2) {
+			w.enqueueRead(&shardRead{shard: write.Omitted.Shard, omitted: write, urgentLimit: write.Omitted.Size})
+		}
+	}
 }
 
 func (w *windowReader) takeChanges() (changes []*Change) {
@@ -93,9 +144,9 @@ func (w *windowReader) takeChanges() (changes []*Change) {
 	return changes
 }
 
-// enqueueShard selects the first replica that has not failed in this pass, and reports whether there is one.
-func (w *windowReader) enqueueShard(shard base.ShardID) bool {
-	failure, candidates := w.shards[shard].failure, w.caller.router.ListReplicas(shard)
+// enqueueRead selects the first replica that has not failed in this pass, and reports whether there is one.
+func (w *windowReader) enqueueRead(read *shardRead) bool {
+	failure, candidates := read.failure, w.caller.router.ListReplicas(read.shard)
 	if failure != nil && failure.passCount%fullPassPeriod == fullPassPeriod-1 {
 		candidates = append(candidates, listNodes(w.caller.router.GetTopology())...)
 	}
@@ -106,34 +157,46 @@ func (w *windowReader) enqueueShard(shard base.ShardID) bool {
 		return false
 	}
 	preferredIndex := slices.IndexFunc(candidates, func(node base.NodeID) bool { return !w.caller.isAvoided(node) })
-	w.enqueueAtNode(shard, candidates[max(preferredIndex, 0)])
+	w.enqueueAtNode(read, candidates[max(preferredIndex, 0)])
 	return true
 }
 
-func (w *windowReader) enqueueAtNode(shard base.ShardID, node base.NodeID) {
+func (w *windowReader) enqueueAtNode(read *shardRead, node base.NodeID) {
 	if missingCount := int(node) + 1 - len(w.nodes); missingCount > 0 {
 		w.nodes = append(w.nodes, make([]nodeQueue, missingCount)...)
 	}
-	w.nodes[node].shards = append(w.nodes[node].shards, shard)
+	if queue := &w.nodes[node]; read.urgentLimit > 0 {
+		queue.urgent = append(queue.urgent, read)
+	} else {
+		queue.regular = append(queue.regular, read)
+	}
 }
 
-// sendRequests keeps the unread results within the buffer size.
+// sendRequests keeps the unread results within half of the buffer size.
 func (w *windowReader) sendRequests() {
 	if len(w.delayed) > 0 && w.caller.isDue(w.retryAt) {
-		for _, shard := range w.delayed {
-			w.enqueueShard(shard)
+		for _, read := range w.delayed {
+			w.enqueueRead(read)
 		}
 		w.delayed = nil
 	}
 	if len(w.parked) > 0 && len(w.parked) == w.unfinishedCount {
 		w.resumeParkedShards()
 	}
-	maxRequestCount := max(w.bufferSize/feed.MaxPageSize, 2)
+	maxRequestCount := max(w.bufferSize/2/feed.MaxPageSize, 2)
+	allowsRegular := len(w.loader.changes) == 0 && w.urgentSize <= w.bufferSize/2
+	w.updateCharge()
 	for depth := 1; depth <= maxRequestCountPerNode; depth++ {
 		for node := 0; node < len(w.nodes) && w.requestCount < maxRequestCount; node++ {
-			if queue := &w.nodes[node]; len(queue.shards) > 0 && queue.requestCount < depth {
-				w.sendRequest(base.NodeID(node))
+			queue := &w.nodes[node]
+			if queue.requestCount >= depth || len(queue.urgent) == 0 && (len(queue.regular) == 0 || !allowsRegular) {
+				continue
 			}
+			if !w.memory.allowsGrowth(feed.MaxPageSize) {
+				return
+			}
+			w.sendRequest(base.NodeID(node))
+			w.updateCharge()
 		}
 	}
 }
@@ -141,26 +204,47 @@ func (w *windowReader) sendRequests() {
 // resumeParkedShards resumes those within their share of the buffer, or else those that hold least.
 func (w *windowReader) resumeParkedShards() {
 	heldSizes := w.joiner.heldSizes
-	leastHolder := slices.MinFunc(w.parked, func(a, b base.ShardID) int { return heldSizes[a] - heldSizes[b] })
-	limit := max(w.bufferSize/len(w.parked), 2*heldSizes[leastHolder])
-	w.parked = slices.DeleteFunc(w.parked, func(shard base.ShardID) bool { return heldSizes[shard] <= limit && w.enqueueShard(shard) })
+	leastHolder := slices.MinFunc(w.parked, func(a, b *shardRead) int { return heldSizes[a.shard] - heldSizes[b.shard] })
+	limit := max(w.bufferSize/len(w.parked), 2*heldSizes[leastHolder.shard])
+	w.parked = slices.DeleteFunc(w.parked, func(read *shardRead) bool { return heldSizes[read.shard] <= limit && w.enqueueRead(read) })
+}
+
+// takeUrgentReads returns the next ones that have similar limits, and the lowest of those.
+func (q *nodeQueue) takeUrgentReads() (reads []*shardRead, limit int) {
+	firstLimit := q.urgent[len(q.urgent)-1].urgentLimit
+	for limit = firstLimit; len(q.urgent) > 0 && len(reads) < feed.MaxShardCount; q.urgent = q.urgent[:len(q.urgent)-1] {
+		next := q.urgent[len(q.urgent)-1]
+		if next.urgentLimit < firstLimit/4 || next.urgentLimit > 4*firstLimit {
+			break
+		}
+		reads, limit = append(reads, next), min(limit, next.urgentLimit)
+	}
+	return reads, limit
 }
 
 func (w *windowReader) sendRequest(node base.NodeID) {
 	queue, request := &w.nodes[node], w.request
-	count := min(len(queue.shards), feed.MaxShardCount)
-	request.Shards = make([]feed.ShardPosition, count)
-	for index, shard := range queue.shards[:count] {
-		request.Shards[index] = feed.ShardPosition{Shard: shard, Position: w.shards[shard].reader.Next}
+	var reads []*shardRead
+	if len(queue.urgent) > 0 {
+		reads, request.ShardSizeLimit = queue.takeUrgentReads()
+	} else {
+		count := min(len(queue.regular), feed.MaxShardCount)
+		reads, queue.regular, request.ShardSizeLimit = queue.regular[:count], queue.regular[count:], w.computeShardSizeLimit()
 	}
-	request.ShardSizeLimit = w.computeShardSizeLimit()
-	queue.shards, queue.requestCount, w.requestCount = queue.shards[count:], queue.requestCount+1, w.requestCount+1
+	request.Shards = make([]feed.ShardPosition, len(reads))
+	for index, read := range reads {
+		if request.Shards[index] = (feed.ShardPosition{Shard: read.shard, Position: w.shards[read.shard].reader.Next}); read.omitted != nil {
+			request.Shards[index] = read.omitted.Omitted.ShardPosition
+		}
+	}
+	queue.requestCount, w.requestCount = queue.requestCount+1, w.requestCount+1
+	sizeLimit := request.ShardSizeLimit
 	w.caller.submitQuery(node, request.MakeQuery(), func(answer result) error {
 		if w.isDiscarded {
 			return nil
 		}
 		w.nodes[node].requestCount, w.requestCount = w.nodes[node].requestCount-1, w.requestCount-1
-		return w.handleResult(node, request.Shards, answer)
+		return w.handleResult(node, reads, sizeLimit, answer)
 	})
 }
 
@@ -174,38 +258,108 @@ func (w *windowReader) computeShardSizeLimit() int {
 	return min(max(share/4, minShardSizeLimit), feed.MaxPageSize) // A held write takes several times its encoded size.
 }
 
-func (w *windowReader) handleResult(node base.NodeID, requested []feed.ShardPosition, answer result) (err error) {
+func (w *windowReader) handleResult(node base.NodeID, reads []*shardRead, sizeLimit int, answer result) (err error) {
 	var page feed.Page
 	if answer.err == nil {
 		page, answer.err = feed.DecodePage(answer.page)
 	}
-	if answer.err == nil && (len(page) == 0 || len(page) > len(requested)) {
-		answer.err = fmt.Errorf("the page has %d shards, expected from 1 to %d", len(page), len(requested))
+	if answer.err == nil && (len(page) == 0 || len(page) > len(reads)) {
+		answer.err = fmt.Errorf("the page has %d shards, expected from 1 to %d", len(page), len(reads))
 	}
-	for index := 0; index < len(requested) && err == nil; index++ {
-		switch shard := requested[index].Shard; {
+	if answer.err == nil { // The urgent reads that have a page must come before these.
+		for _, read := range reads[len(page):] {
+			w.enqueueAtNode(read, node)
+		}
+		reads = reads[:len(page)]
+		defer w.detachFewChanges(len(w.changes), len(w.loader.changes), len(answer.page.Items[0].Value))
+	}
+	for index := 0; index < len(reads) && err == nil; index++ {
+		switch read := reads[index]; {
 		case answer.err != nil:
-			err = w.handleFailure(shard, node, feed.StatusUnavailable, answer.err)
-		case index >= len(page):
-			w.enqueueAtNode(shard, node)
+			err = w.handleFailure(read, node, feed.StatusUnavailable, answer.err)
 		case page[index].Status == feed.StatusOK:
-			err = w.addPage(shard, node, &page[index], answer.stateID)
+			read.failure, w.stalledSince, w.memory.blockedSince = nil, 0, 0
+			if err = w.addPage(read, node, &page[index], sizeLimit, answer.stateID); err != nil {
+				err = fmt.Errorf("%w: shard=%d at node=%d: %w", ErrUnavailable, read.shard, node, err)
+			}
 		case page[index].Status == feed.StatusLost:
-			err = fmt.Errorf("%w: a forced recovery or a salvage of shard=%d may have lost some", ErrLost, shard)
+			err = fmt.Errorf("%w: a forced recovery or a salvage of shard=%d may have lost some", ErrLost, read.shard)
 		default: // The poll of a stalled window finds a status that concerns all shards.
-			err = w.handleFailure(shard, node, page[index].Status, nil)
+			err = w.handleFailure(read, node, page[index].Status, nil)
 		}
 	}
 	return err
 }
 
-func (w *windowReader) addPage(shard base.ShardID, node base.NodeID, page *feed.ShardPage, stateID base.StateID) error {
-	state := &w.shards[shard]
-	state.failure, w.stalledSince, w.highestStateID = nil, 0, max(w.highestStateID, stateID)
-	reader := &state.reader
-	if err := reader.AddPage(w.request.Window, page, stateID); err != nil {
-		return fmt.Errorf("%w: shard=%d at node=%d: %w", ErrUnavailable, shard, node, err)
+// detachFewChanges copies the changes after the given counts, if they are a small part of the response that they would keep in memory.
+func (w *windowReader) detachFewChanges(changeCount, waitingCount, responseSize int) {
+	added, size := slices.Concat(w.changes[changeCount:], w.loader.changes[waitingCount:]), 0
+	for _, change := range added {
+		if change.isInPage {
+			size += computeSize(change.Writes)
+		}
 	}
+	for _, change := range added {
+		if change.isInPage && size < responseSize/4*3 {
+			change.RequestID = slices.Clone(change.RequestID)
+			detachWrites(change.Writes)
+		}
+		change.isInPage = false
+	}
+}
+
+func (w *windowReader) addPage(read *shardRead, node base.NodeID, page *feed.ShardPage, sizeLimit int, stateID base.StateID) error {
+	if read.omitted != nil {
+		isLoaded, err := w.loader.addPage(read.omitted, page)
+		if !isLoaded {
+			w.enqueueAtNode(read, node)
+		}
+		return err
+	}
+	state, previousHeldSize := &w.shards[read.shard], w.joiner.heldSizes[read.shard]
+	if read.urgentLimit > 0 {
+		read.urgentLimit, w.urgentSize = 0, w.urgentSize-state.openSize
+	}
+	if err := w.addRecords(state, page, sizeLimit, stateID); err != nil {
+		return err
+	}
+	isLarge := state.openSize > max(w.bufferSize/w.unfinishedCount, minUrgentSize)
+	switch {
+	case state.reader.IsComplete:
+		w.unfinishedCount--
+	case w.joiner.heldSize > w.bufferSize && (!isLarge || w.joiner.heldSizes[read.shard] > previousHeldSize):
+		w.parked = append(w.parked, read)
+	case isLarge:
+		read.urgentLimit, w.urgentSize = w.computeUrgentLimit(state), w.urgentSize+state.openSize
+		fallthrough
+	default:
+		w.enqueueAtNode(read, node)
+	}
+	return nil
+}
+
+// computeUrgentLimit reads little beyond the open record of state if the joiner might hold that.
+func (w *windowReader) computeUrgentLimit(state *shardState) int {
+	if state.reader.Records[0].IsPart() || w.joiner.heldSizes[state.read.shard] > 0 {
+		return min(max(w.computeShardSizeLimit(), state.openSize/2), feed.MaxPageSize)
+	}
+	return feed.MaxPageSize
+}
+
+// addRecords passes the complete records of page to the joiner.
+func (w *windowReader) addRecords(state *shardState, page *feed.ShardPage, sizeLimit int, stateID base.StateID) error {
+	reader, start := &state.reader, feed.ShardPosition{Shard: state.read.shard, Position: state.reader.Next}
+	// The open record has its own copy of its first openWriteCount writes.
+	openWriteCount := 0
+	if len(reader.Records) > 0 {
+		openWriteCount = len(reader.Records[0].Writes)
+	}
+	w.highestStateID, w.counterSize = max(w.highestStateID, stateID), w.counterSize-reader.CounterSize
+	if err := reader.AddPage(w.request.Window, page, stateID); err != nil {
+		return err
+	}
+	w.counterSize += reader.CounterSize
+	w.omitLastValue(reader, start, sizeLimit)
 	completeCount := len(reader.Records)
 	if !reader.IsComplete {
 		completeCount = max(completeCount-1, 0)
@@ -214,19 +368,37 @@ func (w *windowReader) addPage(shard base.ShardID, node base.NodeID, page *feed.
 		if record := &reader.Records[index]; record.Kind == feed.KindReset {
 			w.addReset(record.ResetPrefix)
 		} else {
-			w.joiner.addRecord(shard, record)
+			w.joiner.addRecord(start.Shard, record)
 		}
 	}
-	reader.Records = append([]feed.Record(nil), reader.Records[completeCount:]...)
-	switch {
-	case reader.IsComplete:
-		w.unfinishedCount--
-	case w.joiner.heldSize > w.bufferSize:
-		w.parked = append(w.parked, shard)
-	default:
-		w.enqueueAtNode(shard, node)
+	if completeCount > 0 {
+		reader.Records = append([]feed.Record(nil), reader.Records[completeCount:]...)
+		w.openSize, state.openSize, openWriteCount = w.openSize-state.openSize, 0, 0
+	}
+	if len(reader.Records) > 0 {
+		open := &reader.Records[0]
+		open.RequestID, open.ResetPrefix = slices.Clone(open.RequestID), slices.Clone(open.ResetPrefix)
+		if added := open.Writes[openWriteCount:]; len(added) > 0 {
+			detachWrites(added)
+			w.openSize, state.openSize = w.openSize+computeSize(added), state.openSize+computeSize(added)
+		}
 	}
 	return nil
+}
+
+// omitLastValue drops the value that has taken the page at start beyond sizeLimit, if it would have to wait in a full buffer.
+func (w *windowReader) omitLastValue(reader *feed.ShardReader, start feed.ShardPosition, sizeLimit int) {
+	if reader.LastWriteIndex < 0 {
+		return
+	}
+	record := &reader.Records[len(reader.Records)-1]
+	isFull := w.joiner.heldSize > w.bufferSize || record.IsPart() && w.joiner.heldSize+w.openSize > w.bufferSize
+	if !isFull || len(record.Writes) == 0 {
+		return
+	}
+	if write := &record.Writes[len(record.Writes)-1]; len(write.Value) >= sizeLimit {
+		write.Value, write.Omitted = nil, &feed.ValueLocation{ShardPosition: start, SkipCount: reader.LastWriteIndex, Size: len(write.Value)}
+	}
 }
 
 func (w *windowReader) addReset(prefix []byte) {
@@ -242,16 +414,16 @@ func (w *windowReader) addReset(prefix []byte) {
 }
 
 // handleFailure takes the cause of a failed call, or nil if the node has answered with status.
-func (w *windowReader) handleFailure(shard base.ShardID, node base.NodeID, status feed.Status, cause error) error {
-	now, state := w.caller.getTime(), &w.shards[shard]
-	if state.failure == nil {
-		state.failure = &shardFailure{since: now}
+func (w *windowReader) handleFailure(read *shardRead, node base.NodeID, status feed.Status, cause error) error {
+	now, shard := w.caller.getTime(), read.shard
+	if read.failure == nil {
+		read.failure = &shardFailure{since: now}
 	}
-	failure := state.failure
+	failure := read.failure
 	if failure.triedNodes = append(failure.triedNodes, node); status == feed.StatusExpired {
 		failure.expiredNodes = append(failure.expiredNodes, node)
 	}
-	if w.enqueueShard(shard) {
+	if w.enqueueRead(read) {
 		return nil
 	}
 	mayHaveRecords := func(id base.NodeID) bool { return id != 0 && !slices.Contains(failure.expiredNodes, id) }
@@ -270,24 +442,21 @@ func (w *windowReader) handleFailure(shard base.ShardID, node base.NodeID, statu
 		w.stalledSince = now
 	}
 	*failure = shardFailure{since: failure.since, passCount: failure.passCount + 1}
-	w.delayed = append(w.delayed, shard)
+	w.delayed = append(w.delayed, read)
 	return nil
 }
 
-// checkLimits fails once the held changes exceed their limit, or no page has arrived for retryTimeout.
-func (w *windowReader) checkLimits(retryTimeout time.Duration) error {
-	if limit := maxHeldSizeFactor * w.bufferSize; w.joiner.heldSize > limit {
-		return fmt.Errorf("%w: the transactions that wait for a part exceed %d bytes; read this part of the feed with a larger buffer size",
-			command.ErrLimitExceeded, limit)
-	}
+// checkRetryTimeout fails once no page has arrived for retryTimeout.
+func (w *windowReader) checkRetryTimeout(retryTimeout time.Duration) error {
 	if w.stalledSince != 0 && w.caller.getTime()-w.stalledSince > retryTimeout {
 		return fmt.Errorf("%w: %w", ErrUnavailable, w.lastFailure)
 	}
 	return nil
 }
 
-// finishWindow adds the last changes, once unfinishedCount is zero.
-func (w *windowReader) finishWindow() error {
+// finishJoining adds the last changes, once unfinishedCount is zero.
+func (w *windowReader) finishJoining() error {
+	w.isJoined = true
 	if !w.joiner.finishWindow() {
 		return fmt.Errorf("%w: the shards have written %d transactions in contradictory orders", ErrLost, w.joiner.held.Len())
 	}

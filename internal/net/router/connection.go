@@ -67,7 +67,7 @@ func startConnection(owner *peer, poolIndex int) *connection {
 
 // HandleHandshake implements ConnectionHandler.
 func (c *connection) HandleHandshake(err error) {
-	c.peer.finishDial(err == nil)
+	c.peer.finishDial(err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.handshakeTimer != nil {

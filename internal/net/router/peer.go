@@ -47,6 +47,8 @@ type peer struct {
 	// closeDoublingCount counts the consecutive connections that were closed for silence.
 	closeDoublingCount int
 	closed             bool
+	// handshakeError is the result of the last handshake.
+	handshakeError error
 }
 
 func newPeer(router *Router, node topology.Node, clusterID base.ClusterID) *peer {
@@ -125,12 +127,23 @@ func (p *peer) openConnection(index int) *connection {
 	return p.pool[index].Load()
 }
 
+// GetHandshakeError returns the cause for which the last connection to node was not established, or nil.
+func (r *Router) GetHandshakeError(node base.NodeID) error {
+	p := r.table.Load().findPeer(node)
+	if p == nil {
+		return nil
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.handshakeError
+}
+
 // finishDial records the end of a handshake.
-func (p *peer) finishDial(succeeded bool) {
+func (p *peer) finishDial(err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.dialingCount--
-	if succeeded {
+	if p.handshakeError = err; err == nil {
 		p.suspected.Store(false)
 	}
 }

@@ -188,7 +188,12 @@ func (c Caller) CheckRole(required Role) error {
 func IsHandshakeRejection(err error) bool {
 	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
+	return isUntrusted || isNotTLS || IsRefusalByPeer(err)
+}
+
+// IsRefusalByPeer reports whether err means that the other side of a TLS connection did not accept this one.
+func IsRefusalByPeer(err error) bool {
 	// crypto/tls reports a received alert as a net.OpError with this Op.
 	operation, isOperation := errors.AsType[*net.OpError](err)
-	return isUntrusted || isNotTLS || isOperation && operation.Op == "remote error"
+	return isOperation && operation.Op == "remote error"
 }

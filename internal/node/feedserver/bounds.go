@@ -21,10 +21,26 @@ func (s *Server) answerBounds(w *responsegate.Waiter, query *command.Query) {
 		s.listSnapshots(&request, &bounds)
 	} else if isDiverged {
 		bounds.MarkDiverged(request.After)
+	} else if bounds.Status == feed.StatusDropped {
+		bounds.SetKeptSnapshot(s.findKeptSnapshot(request.After))
 	}
 	response := s.Host.MakeResponse(command.CodeOK)
 	response.Page = bounds.MakePage()
 	w.SendResponse(response)
+}
+
+// findKeptSnapshot returns the last snapshot before dropped that the promotions have kept, or zero if the node knows none.
+func (s *Server) findKeptSnapshot(dropped base.Snapshot) base.Snapshot {
+	lineage := s.Epochs.GetLineage()
+	catalog := lineage.FindCatalog(dropped.Generation)
+	if catalog == nil {
+		return base.Snapshot{}
+	}
+	kept := catalog.FindByEpoch(s.Host.GetSettings().FeedRetainedEpochs.FindRetainedEpoch(dropped.Generation, s.Host.GetIdentity().Generation))
+	for lineage.IsUncommitted(kept) {
+		kept = catalog.FindByEpoch(kept.Epoch - 1)
+	}
+	return kept
 }
 
 // checkSnapshot reports whether the node's generation continues the history of snapshot.

@@ -220,8 +220,8 @@ func TestKnownIssueConfirmedPromotionTakesBackDeliveredChange(t *testing.T) {
 	})
 }
 
-// The feed has delivered nothing, and every acknowledged write survives.
-func TestKnownIssuePromotionEndsFeedWithoutStart(t *testing.T) {
+// The feed has delivered nothing, and must skip none of the writes after the promotion.
+func TestFeedWithoutStartContinuesAfterPromotion(t *testing.T) {
 	runSchedule(t, singleShard, func(f *fixture) {
 		consumer := f.StartConsumer(Options{})
 		consumer.Stop()
@@ -238,12 +238,19 @@ func TestKnownIssuePromotionEndsFeedWithoutStart(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, events)
 		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+		f.CommitTransaction(f.MakePut("promoted", 100))
 		healLink()
 		f.Rejoin(simtest.East)
 		f.WaitUntilSettled()
-		events, err = pollReader(time.Minute)
-		require.True(t, len(events) > 0 || errors.Is(err, feedreader.ErrLost), "error=%v", err)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		for isDelivered := false; !isDelivered; {
+			events, err = pollReader(time.Minute)
+			require.NoError(t, err)
+			require.NotEmpty(t, events)
+			require.Less(t, f.GetTime(), 10*time.Minute)
+			isDelivered = slices.ContainsFunc(events, func(event feedreader.Event) bool {
+				return event.Change != nil && slices.Equal(event.Change.Writes[0].Key, f.MakeKey("promoted"))
+			})
+		}
 	})
 }
 
