@@ -45,9 +45,6 @@ func (p *Partition) openSnapshots() (err error) {
 		Host: feedHost{nodeView{p}}, Environment: p.environment, Store: p.store, Epochs: p.epochs, Gate: &p.gate, Retention: &p.history.Feed,
 		PageSize: p.options.FeedPageSize, Stop: p.stop,
 	}}
-	if !p.epochs.GetCatalog().GetNewest().IsZero() {
-		p.history.MarkHoldsLost()
-	}
 	return nil
 }
 

@@ -44,7 +44,7 @@ type Expirer struct {
 
 // RunTick runs a step if one is due. The node must take part in Raft, because its settings may be outdated otherwise.
 func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
-	if e.RestoreHolds(now); now < e.stepAt {
+	if e.RestoreHolds(now, epochs.GetCatalog()); now < e.stepAt {
 		return
 	}
 	e.stepAt = now.Add(expiryStepInterval)

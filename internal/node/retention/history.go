@@ -5,13 +5,14 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 const (
 	// lowSpaceRetention replaces a longer history_retention when space.LevelLow begins.
 	lowSpaceRetention = time.Minute
-	// restartHoldDuration is how long a restarted node keeps all its history, from the time at which it serves again.
+	// restartHoldDuration is how long a restarted or added node keeps all its history, from the time at which it serves.
 	// Running backups and exports renew their holds every few seconds.
 	restartHoldDuration = 30 * time.Second
 )
@@ -27,8 +28,8 @@ type History struct {
 	// droppedEpoch is the highest bound that has given up history above the floor.
 	droppedEpoch base.Epoch
 	trend        spaceTrend
-	// mayHaveLostHolds is set from MarkHoldsLost until RestoreHolds.
-	mayHaveLostHolds bool
+	// hasSeenSnapshot is set once RestoreHolds has had a catalog with one.
+	hasSeenSnapshot bool
 }
 
 // Conditions are the inputs of History.UpdateBound.
@@ -64,14 +65,14 @@ func (h *History) AddHold(now env.Instant, holdID uint64, oldest base.Epoch, dur
 	h.oldestRetained = min(h.oldestRetained, oldest)
 }
 
-// MarkHoldsLost says that an earlier process may have had holds.
-func (h *History) MarkHoldsLost() { h.mayHaveLostHolds = true }
-
-// RestoreHolds replaces lost holds until their owners renew them. Otherwise a rolling restart would delete a held
-// snapshot from every replica in turn. It is called while the node serves snapshots.
-func (h *History) RestoreHolds(now env.Instant) {
-	if h.mayHaveLostHolds {
-		h.mayHaveLostHolds = false
+// RestoreHolds stands in for the holds that preceded this process, until their owners renew them. Otherwise a rolling restart, or
+// a move to added nodes, would delete a held snapshot from every replica in turn. It is called while the node serves snapshots.
+func (h *History) RestoreHolds(now env.Instant, catalog *epoch.Catalog) {
+	newest := catalog.GetNewest()
+	if h.hasSeenSnapshot || newest.IsZero() {
+		return
+	}
+	if h.hasSeenSnapshot = true; newest.Generation > 1 || !catalog.FindByEpoch(newest.Epoch-1).IsZero() { // Otherwise the cluster is new.
 		h.holds.extendSharedHold(now, historyHold{expiresAt: now.Add(restartHoldDuration)})
 	}
 }

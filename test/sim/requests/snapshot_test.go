@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -15,7 +14,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -323,8 +321,8 @@ func TestHistoryHoldSurvivesOtherHoldsAndYieldsToLowSpace(t *testing.T) {
 	})
 }
 
-// A backup learns of new nodes every 5 s. Unlike a restarted node, a new one has no hold until then.
-func TestKnownIssueAddedNodesDeleteHeldSnapshot(t *testing.T) {
+// A backup learns of new nodes every 5 s.
+func TestAddedNodesKeepHeldSnapshot(t *testing.T) {
 	t.Parallel()
 	options := simtest.MakeForgetfulOptions()
 	options.Seed, options.NodeCount, options.ShardCount = *simtest.FirstSeed, 2, 1
@@ -356,8 +354,8 @@ func TestKnownIssueAddedNodesDeleteHeldSnapshot(t *testing.T) {
 		})
 		c.RunFor(10 * time.Second)
 		layout := c.GetLayout(0)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) {
-			assert.True(t, slices.ContainsFunc(layout[:], hasHistory), "no replica has the history of the held snapshot")
-		})
+		for _, p := range layout {
+			require.True(t, hasHistory(p), "node=%s lacks the history of the held snapshot", p.Spec.Name)
+		}
 	})
 }
