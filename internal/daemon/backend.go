@@ -63,7 +63,7 @@ func (b *backend) getShardCount() int {
 
 func (p *Process) startServer(b *backend) (*server.Server, error) {
 	return server.Start(server.Options{
-		Self: p.Self.Node, Backend: b, Poller: b.loop.GetPoller(), Credentials: p.Credentials, Logger: p.Logger, HandleFailure: b.loop.Stop,
+		Self: p.Self.Node, Backend: b, Memory: p.memory, Poller: b.loop.GetPoller(), Credentials: p.Credentials, Logger: p.Logger, HandleFailure: b.loop.Stop,
 		Dashboard: dashboard.New(b.admin), Gatherer: metrics.NewNodeRegistry(b),
 		RegisterServices: func(grpcServer *grpc.Server) { b.admin.RegisterServices(b.admin.AddVersionCheck(grpcServer), p.Logger) },
 	})

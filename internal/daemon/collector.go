@@ -19,6 +19,12 @@ const (
 	// spareHeadroom is the part of the process's budget beyond the cache that the heap may use too. During an outage, a
 	// collection every 5 s delays 1% of the writes on one core (journal/design/isolation.md).
 	spareHeadroom = 320 << 20
+	// While the buffers of clients exceed minLimitingBufferSize, the heap should stay within 1.25 times the cache plus budgetedHeapSize.
+	// The rest of the documented 512 MiB is outside it. The headroom then falls to minLimitedHeadroom plus a fraction of the live size.
+	minLimitingBufferSize  = 16 << 20
+	budgetedHeapSize       = 384 << 20
+	minLimitedHeadroom     = 32 << 20
+	limitedHeadroomDivisor = 6
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -33,9 +39,9 @@ const (
 )
 
 // startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
-func startCollectorTuning(cacheSize int64) {
+func startCollectorTuning(cacheSize int64, getBufferSize func() int64) {
 	if os.Getenv("GOGC") == "" {
-		tuneCollector(cacheSize)
+		tuneCollector(heapSizes{cacheSize, getBufferSize})
 		go runEarlyCollections()
 	}
 }
@@ -46,11 +52,25 @@ func readRuntimeMetric(name string) int64 {
 	return int64(sample[0].Value.Uint64())
 }
 
-func tuneCollector(cacheSize int64) {
+// heapSizes are the parts of the heap that have a budget.
+type heapSizes struct {
+	cacheSize     int64
+	getBufferSize func() int64
+}
+
+func tuneCollector(sizes heapSizes) {
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	debug.SetGCPercent(int(100 * computeHeapHeadroom(liveSize, cacheSize) / liveSize))
+	headroom := computeHeapHeadroom(liveSize, sizes.cacheSize)
+	if sizes.getBufferSize() > minLimitingBufferSize {
+		headroom = min(headroom, computeBudgetedHeadroom(liveSize, sizes.cacheSize))
+	}
+	debug.SetGCPercent(int(100 * headroom / liveSize))
 	// The cleanup of an unreachable object runs after the next collection.
-	runtime.AddCleanup(new(*int), tuneCollector, cacheSize)
+	runtime.AddCleanup(new(*int), tuneCollector, sizes)
+}
+
+func computeBudgetedHeadroom(liveSize, cacheSize int64) int64 {
+	return max(cacheSize+cacheSize/heapHeadroomDivisor+budgetedHeapSize-liveSize, minLimitedHeadroom+liveSize/limitedHeadroomDivisor)
 }
 
 // computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom.

@@ -11,7 +11,7 @@ import (
 
 func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 	t.Setenv("GOGC", "")
-	startCollectorTuning(0)
+	startCollectorTuning(0, func() int64 { return 0 })
 	for _, size := range []int{8 << 20, 1 << 30, 64 << 20} {
 		live := make([]byte, size)
 		require.Eventually(t, func() bool {
@@ -30,6 +30,14 @@ func TestUnusedCacheBecomesHeapHeadroom(t *testing.T) {
 	const cacheSize = 1 << 30
 	for liveMebibytes, expectedMebibytes := range map[int64]int64{16: 132, 400: 800, 800: 800, 1024: 576, 1280: 448, 2048: 640} {
 		require.Equal(t, expectedMebibytes<<20, computeHeapHeadroom(liveMebibytes<<20, cacheSize), "liveMebibytes=%d", liveMebibytes)
+	}
+}
+
+func TestFullCacheAndBuffersLeaveRoomOutsideHeap(t *testing.T) {
+	const bufferSize, otherSize, nonHeapSize = 256 << 20, 64 << 20, 64 << 20
+	for _, cacheSize := range []int64{16 << 20, 64 << 20, 1 << 30, 8 << 30} {
+		liveSize := cacheSize + bufferSize + otherSize
+		require.LessOrEqual(t, liveSize+computeBudgetedHeadroom(liveSize, cacheSize)+nonHeapSize, cacheSize*5/4+512<<20, "cacheSize=%d", cacheSize)
 	}
 }
 

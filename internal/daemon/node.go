@@ -11,6 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/node/agent"
+	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/storage/datadir"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
@@ -34,7 +35,8 @@ const (
 // RunNode runs a storage node until ctx ends or the node fails. When ctx ends, the node first hands its
 // leaderships and votes to its peers.
 func RunNode(ctx context.Context, process *Process) error {
-	startCollectorTuning(process.Self.CacheSize)
+	process.memory = server.NewBudget()
+	startCollectorTuning(process.Self.CacheSize, process.memory.GetUsedSize)
 	raiseProcessorCount()
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.makeNodeServer(process.serveNode))
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/puvela/twinkv/internal/config"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/transport"
@@ -23,6 +24,8 @@ type Process struct {
 
 	// partialEntries outlast each opening of a storage node's store.
 	partialEntries kv.PartialEntries
+	// memory is the buffer memory of a storage node.
+	memory *membudget.Budget
 }
 
 // startMonitoring serves the HTTP address of a process that has no server.Server.

@@ -7,9 +7,11 @@
 //
 // # Memory and connections of clients
 //
-// A node has 256 MiB for requests and responses above 64 KiB in transit, and 128 MiB for requests that it forwards. What
-// does not fit is overloaded, or closes a gRPC connection in the middle of a message. A value in a JSON response counts at
-// least about five times. A batch whose values do not fit still runs, and only its gets fail.
+// A node has 256 MiB for requests and responses above 64 KiB in transit, feeds and exports (package membudget), and 128 MiB
+// for requests that it forwards. What does not fit is overloaded, or closes a gRPC connection in the middle of a message.
+// A value in a JSON response counts at least about five times.
+// A batch whose values do not fit still runs, and only its gets fail. The response of any other call with an effect is sent even
+// if it does not fit, and its connection then gets no further call until it has read that.
 //
 // A request must arrive within 10 s. A node closes these connections:
 //

@@ -79,12 +79,18 @@ func (f *feedForwarder) forwardFeed(ctx context.Context, request *twinkvv1.ReadF
 	return nil
 }
 
-// ReadFeed cancels a call whose consumer takes no page for writeTimeout. Its library still reads the connection.
-func (s *kvService) ReadFeed(request *twinkvv1.ReadFeedRequest, stream grpc.ServerStreamingServer[twinkvv1.ReadFeedResponse]) error {
+func (s *kvService) ReadFeed(request *twinkvv1.ReadFeedRequest, stream feedStream) error {
 	return convertCallError(stream.Context(), s.feeds.forwardFeed(stream.Context(), request, func(events []client.FeedEvent) error {
-		defer time.AfterFunc(writeTimeout, stream.Context().Value(meteredCallKey{}).(*meteredCall).cancel).Stop()
-		return stream.Send(encodeFeedPage(events))
+		return sendFeedPage(stream, events)
 	}))
+}
+
+type feedStream = grpc.ServerStreamingServer[twinkvv1.ReadFeedResponse]
+
+// sendFeedPage cancels a call whose consumer takes no page for writeTimeout, although its library still reads the connection.
+func sendFeedPage(stream feedStream, events []client.FeedEvent) error {
+	defer time.AfterFunc(writeTimeout, stream.Context().Value(meteredCallKey{}).(*meteredCall).cancel).Stop()
+	return stream.Send(encodeFeedPage(events))
 }
 
 func encodeFeedPage(events []client.FeedEvent) *twinkvv1.ReadFeedResponse {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	// maxBufferMemory bounds the large buffers of all listeners together.
+	// maxBufferMemory bounds the large buffers of all requests, feeds and exports together.
 	maxBufferMemory = 256 << 20
 	unreservedSize  = membudget.UnreservedSize
 	// transferTimeout bounds the reception of a request, and the transmission of an HTTP response.
@@ -52,6 +53,8 @@ type Backend interface {
 type Options struct {
 	Self    topology.Node
 	Backend Backend
+	// Memory, unless it is nil, is a result of NewBudget.
+	Memory *membudget.Budget
 	// Poller serves the connections of the stream listener.
 	Poller *poller.Poller
 	// Credentials, if set, make every listener require mutual TLS and check roles.
@@ -81,6 +84,9 @@ type Server struct {
 	goroutines     sync.WaitGroup
 }
 
+// NewBudget returns the buffer memory of one process.
+func NewBudget() *membudget.Budget { return membudget.New(maxBufferMemory) }
+
 // Start listens on the Stream, GRPC and HTTP addresses of options.Self.
 func Start(options Options) (*Server, error) {
 	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)
@@ -88,7 +94,7 @@ func Start(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{options: options, memory: membudget.New(maxBufferMemory), limiter: limiter, streamListener: streamListener}
+	s := &Server{options: options, memory: cmp.Or(options.Memory, NewBudget()), limiter: limiter, streamListener: streamListener}
 	s.streams = stream.NewServer(options.Backend, s.memory)
 	s.streams.GetShardMap = (&shardMapCache{backend: options.Backend}).getEncodedMap
 	s.streams.GetMaxWriteStall = func() time.Duration { return options.Backend.GetSettings().MaxWriteStall }

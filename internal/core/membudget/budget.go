@@ -62,6 +62,9 @@ func (b *Budget) Release(size int64) {
 	}
 }
 
+// GetUsedSize returns the sum of the charges.
+func (b *Budget) GetUsedSize() int64 { return b.usedSize.Load() }
+
 // IsOverdrawn reports whether the charges exceed the capacity.
 func (b *Budget) IsOverdrawn() bool { return b != nil && b.usedSize.Load() > b.capacity }
 
