@@ -82,6 +82,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Lowering async_after](design/lease-release.md)
 - [Prefixes, revocation and the access log](design/least-privilege.md)
 - [How revoked names reach every process](design/revocation-exchange.md)
+- [One budget for the buffers of clients](design/memory-budget.md)
 - [Which open bugs are limits](design/limits.md)
 - [Deferring recovery markers](design/marker-deferral.md)
 - [A ledger of missing writes](design/missing-writes.md)

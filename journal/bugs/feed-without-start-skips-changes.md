@@ -10,4 +10,4 @@
 
 **Test.** `test_reconnection` in `clients/test/test_feed.py`, for both clients, and `TestNewFeedTakesNoSecondSnapshot`.
 
-**Cost.** A consumer that starts during an outage must start again after a promotion (`TestKnownIssuePromotionEndsFeedWithoutStart`).
+**Cost.** A consumer that started during an outage had to start again after a promotion, until [a later fix](promotion-ends-feed-without-start.md).

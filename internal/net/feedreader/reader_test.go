@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -19,6 +20,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func (c *testCluster) requireEachTransferOnce(events []Event, err error) {
@@ -159,6 +161,24 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the end of the window shows that a part is missing, so each such transaction is held until then.
+func TestKnownIssuePartialTransactionsExceedServerMemory(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addEpoch(30_000)
+		for _, log := range c.logs {
+			for index := range log {
+				log[index].Header.PartCount *= 2
+			}
+		}
+		_, err := c.readAll(Options{BufferSize: minBufferSize}, nil)
+		require.ErrorIs(t, err, ErrFinished)
+		if _, err = c.readAll(Options{Memory: membudget.New(16 << 20).OpenShare(), RetryTimeout: time.Second}, nil); !errors.Is(err, ErrFinished) {
+			require.ErrorIs(t, err, ErrOverloaded)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, ErrFinished) })
+	})
 }
 
 func TestReaderWaitsForMemoryAndThenFailsAsOverloaded(t *testing.T) {
