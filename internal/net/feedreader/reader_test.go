@@ -105,7 +105,7 @@ func (c *testCluster) addLargeTransactions(transactionCount, partCount, writeCou
 		for _, shard := range shards {
 			for index := range writeCount {
 				write := feed.Write{Key: fmt.Appendf(nil, "%d/%d", shard, index), Value: make([]byte, valueSize), Version: base.Version(c.transferCount)}
-				copy(write.Value, fmt.Sprint(write.Key, write.Version))
+				copy(write.Value, fmt.Sprintf("%s@%d.", write.Key, write.Version))
 				item := feed.Item{HasHeader: index == 0, IsPart: header.IsPart(), Header: header, Write: write}
 				c.logs[base.ShardID(shard)] = append(c.logs[base.ShardID(shard)], loggedItem{c.lastEpoch, item})
 			}
@@ -125,7 +125,7 @@ func (c *testCluster) checkLargeTransactions(events []Event, err error) {
 	for _, event := range events[:c.transferCount] {
 		require.False(c.t, event.Change.IsPartial)
 		for _, write := range event.Change.Writes {
-			require.True(c.t, bytes.HasPrefix(write.Value, fmt.Append(nil, write.Key, write.Version)), "key=%s", write.Key)
+			require.True(c.t, bytes.HasPrefix(write.Value, fmt.Appendf(nil, "%s@%d.", write.Key, write.Version)), "key=%s", write.Key)
 			require.Greater(c.t, write.Version, versionsByKey[string(write.Key)])
 			versionsByKey[string(write.Key)], missingCount = write.Version, missingCount-1
 		}
