@@ -163,6 +163,12 @@ const (
 	StatusValueUnknown
 	// StatusPresenceUnknown means that the shard may have executed the request of a Reapplication, and nothing was written now.
 	StatusPresenceUnknown Status = 48
+	// StatusRetried means that a client's retry has executed an exported multi-tag transaction, and nothing was written now. A
+	// resolution of an earlier transaction may erase some of its writes, or have done so.
+	StatusRetried Status = 49
+	// StatusWriteObsolete means that a resolution must omit the key of the write at FailedCondition, and nothing was written. A
+	// client's retry has performed that write, or a later one that replaces it.
+	StatusWriteObsolete Status = 50
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

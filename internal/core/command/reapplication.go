@@ -184,6 +184,8 @@ type Reapplication struct {
 	Resolution Resolution
 	// OverridesRejection belongs to ReapplyForce. It is set if the operator has seen the conflict as StatusRequestIDReused.
 	OverridesRejection bool
+	// IsRepair belongs to the ReapplyForce of a multi-tag transaction that has had StatusRetried. It executes only erased writes.
+	IsRepair bool
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -267,9 +269,10 @@ func (r *Reapplication) listVersions() [9]*base.Version {
 	}
 }
 
-func (r *Reapplication) listFlags() [9]*bool {
+func (r *Reapplication) listFlags() [10]*bool {
 	return [...]*bool{
 		&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection, &r.LacksRejections,
+		&r.IsRepair,
 	}
 }
 

@@ -29,7 +29,12 @@ type Receipt struct {
 
 // NeedsReceipt reports whether shard stores a Receipt when it writes i.
 func (i *Intent) NeedsReceipt(shard base.ShardID) bool {
-	return shard != i.Attempt.Home && i.Fingerprint != 0 && len(i.Writes) > 0
+	return shard != i.Attempt.Home && i.Fingerprint != 0 && (len(i.Writes) > 0 || i.HasOnlyObsoleteWrites())
+}
+
+// HasOnlyObsoleteWrites reports whether i is a part of which a resolution has omitted all writes. Any other has a write or a condition.
+func (i *Intent) HasOnlyObsoleteWrites() bool {
+	return len(i.Reapplication) > 0 && len(i.Writes)+len(i.Conditions) == 0
 }
 
 // MakeReceipt requires Intent.NeedsReceipt.

@@ -278,13 +278,16 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	var conflicts []multiTagConflict
 	var listings, expirations, confirmations []*reapplier.Queue
 	for _, m := range transactions {
-		if m.getCheck(0).Status == command.StatusApplied || m.hasNoAbsentWrite() {
+		conflict, err := r.findRetriedDependency(m)
+		if err == nil && conflict.status == 0 && (m.isWhollyPresent() || m.hasNoAbsentWrite()) {
 			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome()) && !r.window.isDryRun {
 				confirmations = append(confirmations, m.makeConfirmation())
 			}
 			continue
 		}
-		conflict, err := r.findConflict(m)
+		if err == nil && conflict.status == 0 {
+			conflict, err = r.findConflict(m)
+		}
 		switch {
 		case err != nil:
 			return nil, err
@@ -343,6 +346,22 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 		}
 	}
 	return queues
+}
+
+// findRetriedDependency finds a part of a retried transaction that the resolution of an earlier conflict may erase.
+func (r *applyRun) findRetriedDependency(m *multiTagTransaction) (multiTagConflict, error) {
+	if m.getCheck(0).Status != command.StatusRetried || r.findWithheldReason(m) != "" || m.countPresentParts() > 0 {
+		return multiTagConflict{}, nil
+	}
+	for index, part := range m.parts {
+		if check := m.getCheck(index); check.Status == command.StatusDependent {
+			return multiTagConflict{status: check.Status, partIndex: index, writeIndex: check.FailedCondition}, nil
+		}
+		if isBlocked, err := r.outlines[part.Shard].getGroup().conflicts.blocksTransaction(part); isBlocked && r.window.isDryRun || err != nil {
+			return multiTagConflict{status: command.StatusDependent, partIndex: index}, err
+		}
+	}
+	return multiTagConflict{}, nil
 }
 
 // findConflict returns the zero value in a dry run that would apply m. A postponed transaction has no status.
@@ -433,7 +452,7 @@ func (r *applyRun) blockParts(m *multiTagTransaction, status command.Status) (qu
 			return nil, err
 		}
 		if block := m.makePartCommand(index, command.ReapplyBlockPart); !r.window.isDryRun {
-			block.Writes, block.Requests, block.WithheldStatus = omitValues(block.Writes), nil, status
+			block.Writes, block.WithheldStatus = omitValues(block.Writes), status
 			queues = append(queues, newCommandQueue(part.Shard, &block))
 		}
 	}

@@ -200,6 +200,11 @@ func (m *multiTagTransaction) isPresent(index int) bool {
 	return m.parts[index].isRetained || m.getCheck(index).Status == command.StatusPartRecovered
 }
 
+// isWhollyPresent reports whether the home knows of an execution of m.
+func (m *multiTagTransaction) isWhollyPresent() bool {
+	return m.getCheck(0).Status == command.StatusApplied || m.getCheck(0).Status == command.StatusRetried
+}
+
 func (m *multiTagTransaction) countPresentParts() (count int) {
 	for index := range m.parts {
 		if m.isPresent(index) {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -70,7 +71,7 @@ func (l *WorkList) Resolve(items []WorkItem, action command.ReapplyAction, resol
 		err = r.addItem(&items[index], t)
 	}
 	if err == nil {
-		err = r.window.sendCommands()
+		err = r.sendCommands()
 	}
 	if err == nil {
 		err = l.reapplier.RunQueues(r.updates)
@@ -94,6 +95,22 @@ type resolver struct {
 	hasMultiTag bool
 	// updates tell the work list what the prepare of a multi-tag transaction has found.
 	updates []*reapplier.Queue
+	// repetitions queue the commands that must replace an answered one of the window.
+	repetitions []func() error
+}
+
+// sendCommands returns once each item in the window has its outcome.
+func (r *resolver) sendCommands() error {
+	for {
+		if err := r.window.sendCommands(); err != nil || len(r.repetitions) == 0 {
+			return err
+		}
+		for ; len(r.repetitions) > 0; r.repetitions = r.repetitions[1:] {
+			if err := r.repetitions[0](); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // addItem takes a nil t only for a resolved item.
@@ -103,7 +120,7 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		return nil
 	}
 	if r.hasMultiTag = r.hasMultiTag || t.IsMultiTag(); r.hasMultiTag && r.action == command.ReapplyForce && r.previous != nil && compareRanks(r.previous, item) != 0 {
-		if err := r.window.sendCommands(); err != nil { // An earlier credit may fund item.
+		if err := r.sendCommands(); err != nil { // An earlier credit may fund item.
 			return err
 		}
 	}
@@ -130,9 +147,29 @@ func (r *resolver) addItem(item *WorkItem, t *Transaction) error {
 		return nil
 	}
 	if t.IsMultiTag() && r.action == command.ReapplyForce {
-		return r.queueMultiTag(item, t, handle)
+		return r.queueMultiTag(item, t, t, handle)
 	}
-	return r.window.queueTransaction(r.getGroup(item.Shard), t, handle)
+	return r.queueSingleTag(t, handle)
+}
+
+// queueSingleTag executes t without the keys that have command.StatusWriteObsolete.
+func (r *resolver) queueSingleTag(t *Transaction, handle resultHandler) error {
+	return r.window.queueTransaction(r.getGroup(t.Shard), t, func(result command.Result) error {
+		if result.Status != command.StatusWriteObsolete {
+			return handle(result)
+		} else if t.Pieces != nil || result.FailedCondition >= len(t.Writes) { // No command of a client has several parts.
+			return handle(command.Result{Status: command.StatusPresenceUnknown})
+		}
+		r.repetitions = append(r.repetitions, func() error { return r.queueSingleTag(omitKey(t, t.Writes[result.FailedCondition].Key), handle) })
+		return nil
+	})
+}
+
+// omitKey returns a copy of t without the writes of key.
+func omitKey(t *Transaction, key []byte) *Transaction {
+	remaining := *t
+	remaining.Writes = slices.DeleteFunc(slices.Clone(t.Writes), func(write command.ExportedWrite) bool { return bytes.Equal(write.Key, key) })
+	return &remaining
 }
 
 func (r *resolver) getGroup(shard base.ShardID) *shardGroup {
@@ -142,14 +179,17 @@ func (r *resolver) getGroup(shard base.ShardID) *shardGroup {
 	return r.outlines[shard].getGroup()
 }
 
-// queueMultiTag executes t, which has the writes of all shards, through its home.
-func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHandler) error {
-	if item.Status == command.StatusPartsMissing || item.Status == command.StatusPresenceUnknown { // It may lack the present parts.
+// queueMultiTag executes t through its home. listed has the writes of all shards, and t those that no shard has called obsolete.
+func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle resultHandler) error {
+	mayLackParts := item.Status == command.StatusPartsMissing || item.Status == command.StatusPresenceUnknown
+	if mayLackParts || t.IsRepair && t.CountWrites() == 0 {
 		query := t.Reapplication // The home closes the item if a client's retry has executed the whole transaction since.
 		query.Action, query.WithheldStatus, query.Part.PartCount, query.Writes = command.ReapplyListParts, command.StatusPartRecovered, 1, nil
 		return r.window.queueExecution(newCommandQueue(item.Shard, &query), func(result command.Result) error {
 			if result.Status == command.StatusPartRecovered {
-				result.Status = item.Status
+				if result.Status = item.Status; !mayLackParts {
+					result.Status = command.StatusPresenceUnknown
+				}
 			}
 			return handle(result)
 		})
@@ -162,6 +202,11 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 			}
 		}
 	}
+	for _, write := range listed.Writes { // A retry inspects the receipt of each shard, also if all its writes are obsolete.
+		if shard := topology.ComputeShard(write.Key, r.shardCount); !write.IsCondition && !t.IsRepair && len(writesByShard[shard]) == 0 && !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
 	parts := make([]command.ReappliedPart, len(shards))
 	for index, shard := range shards {
 		header := t.Reapplication
@@ -171,12 +216,21 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 		if header.Writes, header.Part.PartCount = writesByShard[shard], len(shards); index > 0 {
 			header.Requests, header.Resolution, header.Part.PartCount = nil, command.Resolution{}, 0
 		}
+		if len(header.Writes) > 0 { // It orders the part among the transactions of its shard.
+			header.Version = header.Writes[0].Version
+		}
 		parts[index] = encodePart(shard, header)
 	}
 	return r.window.queueExecution(reapplier.NewTransactionQueue(parts), func(result command.Result) error {
+		if next := findNextAttempt(t, result, writesByShard[base.ShardID(result.Version)]); next != nil {
+			r.repetitions = append(r.repetitions, func() error { return r.queueMultiTag(item, listed, next, handle) })
+			return nil
+		} else if t.IsRepair {
+			return handle(result)
+		}
 		isRelisted := result.Status == command.StatusRequestIDReused || result.Status == command.StatusPresenceUnknown
 		if isRelisted || result.Status == command.StatusApplied && result.Replayed {
-			update := t.Reapplication
+			update := listed.Reapplication
 			update.Action, update.WithheldStatus, update.Part.PartCount = command.ReapplyListParts, command.StatusRequestIDReused, len(shards)
 			if isRelisted {
 				update.WithheldStatus = result.Status
@@ -188,11 +242,25 @@ func (r *resolver) queueMultiTag(item *WorkItem, t *Transaction, handle resultHa
 	})
 }
 
+// findNextAttempt returns the transaction to execute after t has had result, or nil. writes are those of the shard with a rejection.
+func findNextAttempt(t *Transaction, result command.Result, writes []command.ExportedWrite) *Transaction {
+	switch {
+	case result.Status == command.StatusRetried && !t.IsRepair:
+		repair := *t
+		repair.IsRepair = true
+		return &repair
+	case result.Status == command.StatusWriteObsolete && result.FailedCondition < len(writes):
+		return omitKey(t, writes[result.FailedCondition].Key)
+	default:
+		return nil
+	}
+}
+
 // dependsOnOpenItem first awaits the outcome of any pending transaction on which t depends.
 func (r *resolver) dependsOnOpenItem(t *Transaction) (bool, error) {
 	isPending, err := r.pending.blocksTransaction(t)
 	if isPending && err == nil {
-		r.pending, err = earlierConflicts{}, r.window.sendCommands()
+		r.pending, err = earlierConflicts{}, r.sendCommands()
 	}
 	if err != nil {
 		return false, err

@@ -128,7 +128,7 @@ func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members
 
 // applyRewind executes all members of the rewind at index, or gives each the outcome that prevents one.
 func (r *resolver) applyRewind(l *WorkList, rewinds rewindSequence, index int, members []WorkItem) error {
-	if err := r.window.sendCommands(); err != nil {
+	if err := r.sendCommands(); err != nil {
 		return err
 	}
 	if err := rewinds.refreshInstallations(index, l.reapplier, l.shards); err != nil {

@@ -84,11 +84,12 @@ func (s *reapplyShard) ListExecutions(
 	return executions, hasRejection, cmp.Or(err, s.markRewoundExecutions(executions, successes, keys))
 }
 
-// listReceipts returns the receipts with fingerprint in periods, which must be stored.
-func (s *reapplyShard) listReceipts(periods []uint32, fingerprint uint64) (receipts []transaction.Receipt, _ error) {
+// listReceipts returns the receipts with fingerprint in periods, which must be stored. It may omit those whose
+// HomeRecoveryNumber is recoveryLimit or above.
+func (s *reapplyShard) listReceipts(periods []uint32, fingerprint uint64, recoveryLimit uint32) (receipts []transaction.Receipt, _ error) {
 	b, handle := s.batch, s.handle
 	for _, period := range periods {
-		if period >= handle.clock.getOldestLivePeriod() && !handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, s.term.GetRecoveryNumber()) {
+		if period >= handle.clock.getOldestLivePeriod() && !handle.transactionSummary.ReceiptPeriods.HasReceiptBelow(period, recoveryLimit) {
 			continue
 		}
 		b.key = transaction.AppendReceiptKey(handle.appendTransactionKey(b.key[:0], nil), period, fingerprint)
@@ -107,12 +108,24 @@ func (s *reapplyShard) listReceipts(periods []uint32, fingerprint uint64) (recei
 	return receipts, nil
 }
 
-func (s *reapplyShard) ListPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) (executions []reapply.Execution, _ error) {
-	receipts, err := s.listReceipts(s.handle.listStoredPeriods(), fingerprint)
+func (s *reapplyShard) ListPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) ([]reapply.Execution, error) {
+	return s.listReceiptExecutions(fingerprint, keys, s.term.GetRecoveryNumber(), func(attempt base.Generation) bool { return attempt <= generation })
+}
+
+func (s *reapplyShard) ListLaterPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) ([]reapply.Execution, error) {
+	return s.listReceiptExecutions(fingerprint, keys, math.MaxUint32, func(attempt base.Generation) bool { return attempt > generation })
+}
+
+// listReceiptExecutions passes isSelected the generation in which each attempt began.
+func (s *reapplyShard) listReceiptExecutions(
+	fingerprint uint64, keys [][]byte, recoveryLimit uint32, isSelected func(base.Generation) bool,
+) (executions []reapply.Execution, _ error) {
+	receipts, err := s.listReceipts(s.handle.listStoredPeriods(), fingerprint, recoveryLimit)
 	var records []command.RequestRecord
 	for _, receipt := range receipts {
-		if computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) < generation {
-			records, executions = append(records, receipt.MakeRequestRecord(fingerprint)), append(executions, reapply.Execution{Version: receipt.Version})
+		if isSelected(computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) + 1) {
+			records = append(records, receipt.MakeRequestRecord(fingerprint))
+			executions = append(executions, reapply.Execution{Version: receipt.Version, PastEpochs: receipt.PastEpochs})
 		}
 	}
 	return executions, cmp.Or(err, s.markRewoundExecutions(executions, records, keys))
@@ -125,7 +138,7 @@ func (s *reapplyShard) hasLaterPinnedReceipt(candidate *transaction.Intent, gene
 		return false, nil
 	}
 	periods := s.handle.listStoredPeriods()
-	receipts, err := s.listReceipts(periods[:len(periods)-periodCount], candidate.Fingerprint)
+	receipts, err := s.listReceipts(periods[:len(periods)-periodCount], candidate.Fingerprint, s.term.GetRecoveryNumber())
 	return slices.ContainsFunc(receipts, func(receipt transaction.Receipt) bool {
 		return receipt.HomeRecoveryNumber < recoveryNumber && computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) >= generation
 	}), err

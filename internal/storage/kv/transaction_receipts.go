@@ -153,7 +153,7 @@ func (s *transactionShard) GetRecoveryVersion() base.Version {
 // hasLaterReceipt reports whether an attempt after generation has written the part of candidate, and the home has had a
 // recovery since. That attempt was a retry or an earlier reapplication.
 func (s *transactionShard) hasLaterReceipt(candidate *transaction.Intent, generation base.Generation) (bool, error) {
-	if !candidate.NeedsReceipt(s.handle.Shard) {
+	if !candidate.NeedsReceipt(s.handle.Shard) || len(candidate.Writes) == 0 {
 		return false, nil
 	}
 	part, err := s.FindPart(&intents.PartQuery{

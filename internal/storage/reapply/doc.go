@@ -9,7 +9,8 @@
 //     to another value than in the old site (deltas.go). No version of a key falls, or stands for two values.
 //   - A transaction whose request a retry or a retained entry has executed is neither installed nor resolved (presence.go). If the
 //     shard cannot tell, that is a conflict, and no resolution repeats an addition of it. The exception is a retry that the
-//     resolution of an earlier transaction has erased (erased_retries.go).
+//     resolution of an earlier transaction has erased, whose erased writes its own resolution repeats (erased_retries.go).
+//   - No resolution adds to the value of a later put or delete that a retry has executed (listed_replacements.go).
 //   - A diverged entry counts like the command of a client. A retained intent does not, once its export has confirmed it.
 //   - A shard decides the transactions of one generation in the order of their versions, and each only once. A repetition
 //     returns the first decision.

@@ -3,6 +3,7 @@ package reapply
 import (
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -18,7 +19,8 @@ const (
 	recoveredSuffix = "\x14"
 	// markExecuted: the key is the encoded command.TransactionID of a multi-tag transaction that an export has executed again.
 	markExecuted keyMark = "\x15"
-	// markRetried: the key is such an ID of a transaction whose request has had another execution.
+	// markRetried: the key is such an ID of a transaction whose request has had another execution. Payload is the
+	// version of a client's retry whose writes a resolution may erase, and otherwise zero.
 	markRetried keyMark = "\x16"
 )
 
@@ -46,8 +48,14 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 		}
 	}
 	if t.header.Part.IsHome() {
-		if result, err := t.findWholeDecision(); result.Status != 0 || err != nil {
+		switch result, err := t.findWholeDecision(); {
+		case result.Status == command.StatusRetried && t.header.IsRepair:
+		case result.Status == command.StatusRetried && !t.header.IsResolution():
+			return t.checkRetriedHome(part)
+		case result.Status != 0 || err != nil:
 			return result, err
+		case t.header.IsRepair: // A promotion has dropped the retry.
+			return command.Result{Status: command.StatusPresenceUnknown}, nil
 		}
 	}
 	found, err := t.findPartConflict(part)
@@ -57,6 +65,23 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 		return command.Result{Status: command.StatusShardLocked}, err
 	}
 	return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
+}
+
+// checkRetriedHome is CheckPart for the home of a transaction with command.StatusRetried. Only a dependency is a conflict.
+func (t *Transaction) checkRetriedHome(part *command.Reapplication) (command.Result, error) {
+	switch found, err := t.checkEarlierConflicts(part); {
+	case !found.isSet():
+		return command.Result{Status: command.StatusRetried}, err
+	case t.isListed():
+		return t.describeItem(true), err
+	default:
+		return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
+	}
+}
+
+// isListed reports whether the work list has the conflict that a run has found for the transaction.
+func (t *Transaction) isListed() bool {
+	return t.item.State == ItemOpen && !t.item.IsWithheld && t.item.Generation >= t.header.Generation
 }
 
 // findRecovery returns the record of a retained intent that has written the part. It is zero if that intent is still prepared.
@@ -89,21 +114,21 @@ func (t *Transaction) findExecutedMark() (isFound bool, err error) {
 
 // findWholeDecision follows loadHistory. It returns the zero value unless the transaction is present, or the work list decides it.
 func (t *Transaction) findWholeDecision() (command.Result, error) {
-	isPresent := t.presence == presenceWhole || t.item.State == ItemApplied
-	if t.presence == presenceWhole { // A rerun must find that after the release of the request IDs.
-		t.records.storeMark(AppendID(nil, t.header.GetID()), markRetried, t.context.Version)
+	isExecuted, err := t.findExecutedMark()
+	if err != nil {
+		return command.Result{}, err
 	}
-	var err error
-	if !isPresent {
-		isPresent, err = t.findExecutedMark()
-	}
-	if !isPresent && err == nil {
-		isPresent, err = t.records.findMark(AppendID(nil, t.header.GetID()), markRetried)
+	retry, isRetried, err := t.records.loadKeyRecord(AppendID(nil, t.header.GetID()), string(markRetried))
+	if !isRetried && t.presence == presenceWhole && err == nil { // A rerun must find that after the release of the request IDs.
+		retry, isRetried = t.storeRetriedMark(t.lastRetry), true
 	}
 	switch {
 	case err != nil:
 		return command.Result{}, err
-	case isPresent:
+	case retry.Payload != 0 && !isExecuted && t.item.State <= ItemOpen:
+		t.lastRetry = max(t.lastRetry, base.Version(retry.Payload))
+		return command.Result{Status: command.StatusRetried}, nil
+	case isRetried || isExecuted || t.item.State == ItemApplied:
 		if t.item.State == ItemOpen && t.header.Action == command.ReapplyTransaction { // The prepare is the last command of its run.
 			t.closeWorkItem(ItemApplied)
 		}
@@ -114,11 +139,19 @@ func (t *Transaction) findWholeDecision() (command.Result, error) {
 		return command.Result{Status: command.StatusConflictUnknown}, nil
 	case t.header.IsResolution() && t.item.Status == command.StatusPartsMissing:
 		return command.Result{Status: command.StatusPartsMissing}, nil
-	case !t.header.IsResolution() && t.item.State == ItemOpen && !t.item.IsWithheld && t.item.Generation >= t.header.Generation:
+	case t.header.IsResolution() && t.lastRetry != 0 && t.presence == presenceUnknown: // A resolved revert may have erased it.
+		return command.Result{Status: command.StatusRetried}, nil
+	case !t.header.IsResolution() && t.isListed():
 		return t.describeItem(true), nil
 	default:
 		return command.Result{}, nil
 	}
+}
+
+func (t *Transaction) storeRetriedMark(erasableRetry base.Version) Record {
+	record := Record{Transaction: t.context.Version, Payload: uint64(erasableRetry)}
+	t.records.storeKeyRecord(AppendID(nil, t.header.GetID()), string(markRetried), record)
+	return record
 }
 
 func (t *Transaction) describeItem(isReplayed bool) command.Result {
@@ -127,13 +160,19 @@ func (t *Transaction) describeItem(isReplayed bool) command.Result {
 
 func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, error) {
 	if t.header.IsResolution() {
-		if t.isUnsafeToRepeat(part) {
+		checkObsolete := t.checkOverwrittenAdditions
+		if t.header.IsRepair {
+			checkObsolete = t.checkPartRepair
+		} else if t.isUnsafeToRepeat(part) {
 			return conflict{status: command.StatusPresenceUnknown}, nil
+		}
+		if obsolete, err := checkObsolete(part); obsolete.isSet() || err != nil {
+			return obsolete, err
 		}
 		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil {
 			return restored, err
 		}
-		if expiring, err := t.checkExpiringCounters(part); expiring.isSet() || err != nil || t.header.OverridesRejection {
+		if expiring, err := t.checkExpiringCounters(part); expiring.isSet() || err != nil || t.header.OverridesRejection || t.header.IsRepair {
 			return expiring, err
 		}
 		return t.checkRequests(part)
@@ -209,6 +248,9 @@ func (t *Transaction) listParts() (command.Result, error) {
 		return command.Result{}, err
 	}
 	decided, err := t.findWholeDecision()
+	if decided.Status == command.StatusRetried {
+		decided = t.decideRetriedListing()
+	}
 	isOpen := t.item.State == ItemOpen
 	switch {
 	case err != nil:
@@ -233,6 +275,20 @@ func (t *Transaction) listParts() (command.Result, error) {
 	t.Verdict.contents.AddPart(header)
 	t.storeWorkPart(header, true)
 	return t.describeItem(false), nil
+}
+
+// decideRetriedListing replaces the command.StatusRetried of findWholeDecision. Only the sender knows whether a part depends on a
+// conflict or awaits a repair. With command.StatusPartRecovered it confirms that none does.
+func (t *Transaction) decideRetriedListing() command.Result {
+	switch {
+	case t.header.WithheldStatus == command.StatusPartRecovered:
+		t.storeRetriedMark(0)
+		return command.Result{Status: command.StatusApplied, Replayed: true}
+	case t.isListed():
+		return t.describeItem(true)
+	default:
+		return command.Result{}
+	}
 }
 
 // closeRecoveredItem closes an open item, unless it writes a key that the present parts of the header do not.
@@ -272,7 +328,10 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 		}
 	}
 	if t.header.IsResolution() {
-		return closeItem, nil
+		return func() {
+			t.recordReplacedKeys(part)
+			closeItem()
+		}, nil
 	}
 	overlaps, err := t.loadOverlaps(part)
 	if err != nil {

@@ -46,7 +46,9 @@ type ExecutionReader interface {
 	ListExecutions(generation base.Generation, request *command.RequestRecord, keys [][]byte) (_ []Execution, hasRejection bool, _ error)
 	// ListPartExecutions returns the writes of a part outside its home, by the attempts that began in generation or earlier.
 	ListPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) ([]Execution, error)
-	// HasRetainedIntent reports whether such an attempt is still prepared.
+	// ListLaterPartExecutions returns those by the other attempts.
+	ListLaterPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) ([]Execution, error)
+	// HasRetainedIntent reports whether an attempt that began in generation or earlier is still prepared.
 	HasRetainedIntent(generation base.Generation, fingerprint uint64) bool
 	DescribeCoverage(generation base.Generation) Coverage
 }
@@ -82,7 +84,9 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	if err != nil {
 		return err
 	}
-	t.presence, t.lastRetry = presenceAbsent, t.findLastRetry(executions)
+	if t.presence, t.lastRetry = presenceAbsent, 0; t.hasRequestRecord(part) {
+		t.lastRetry = t.findLastRetry(executions)
+	}
 	for _, execution := range executions {
 		t.presence = max(t.presence, t.classifyExecution(part, execution, &coverage))
 	}
@@ -102,14 +106,17 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	return nil
 }
 
-func (t *Transaction) listExecutions(part *command.Reapplication) (executions []Execution, err error) {
-	var keys [][]byte
+func listWrittenKeys(part *command.Reapplication) (keys [][]byte) {
 	for index := range part.Writes {
 		if write := &part.Writes[index]; !write.IsCondition {
 			keys = append(keys, write.Key)
 		}
 	}
-	generation := t.header.Generation
+	return keys
+}
+
+func (t *Transaction) listExecutions(part *command.Reapplication) (executions []Execution, err error) {
+	generation, keys := t.header.Generation, listWrittenKeys(part)
 	if !t.hasRequestRecord(part) {
 		if t.header.Part.IsHome() || t.header.Part.Fingerprint == 0 {
 			return nil, nil

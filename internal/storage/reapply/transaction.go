@@ -134,7 +134,7 @@ func (t *Transaction) ExecuteCommand() (command.Result, error) {
 	}
 	t.canRenumber = true
 	result, isFinal, err := t.ValidatePart(t.header, true)
-	if err != nil || isFinal && !result.Status.IsAdditionFailure() {
+	if err != nil || isFinal && !result.Status.IsAdditionFailure() && result.Status != command.StatusWriteObsolete {
 		return result, err
 	}
 	// Any other conflict holds whatever becomes of the intents, which a busy key always has.
@@ -371,6 +371,11 @@ func (t *Transaction) blockKeys(part *command.Reapplication) error {
 			return err
 		}
 	}
+	listReplacements, err := t.planReplacements(part, conflicts)
+	if err != nil {
+		return err
+	}
+	listReplacements()
 	for _, isDelta := range [...]bool{true, false} { // Another write of the same key replaces the record of a delta.
 		for index, earlier := range conflicts {
 			write := &part.Writes[index]

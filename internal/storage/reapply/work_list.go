@@ -247,12 +247,16 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.header.Action == command.ReapplyDiscard {
 		return command.Result{}, false, nil
 	}
-	erased, err := t.findErasure(part)
-	if err != nil {
-		return command.Result{}, false, err
-	} else if erased == erasurePartial {
+	var obsolete conflict
+	var isRepair bool
+	if t.lastRetry != 0 {
+		if obsolete, isRepair, err = t.checkRepair(part); err != nil {
+			return command.Result{}, false, err
+		}
+	}
+	if isRepair && (obsolete.status == command.StatusPresenceUnknown || t.item.PartCount > 1) {
 		return t.relistItem(command.StatusPresenceUnknown), true, nil
-	} else if erased == erasureWhole {
+	} else if isRepair {
 		t.presence = presenceAbsent
 	}
 	// A later export has decided the range of a withheld transaction, and has it if it took effect.
@@ -263,12 +267,18 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.isUnsafeToRepeat(part) {
 		return t.relistItem(command.StatusPresenceUnknown), true, nil
 	}
-	if t.header.IsCommand && !t.header.OverridesRejection && erased == erasureNone {
+	if t.header.IsCommand && !t.header.OverridesRejection && !isRepair {
 		if retry, err := t.checkRequests(part); err != nil {
 			return command.Result{}, false, err
 		} else if retry.isSet() { // Its client has got a final rejection, and may have sent a new transaction instead.
 			return t.relistItem(retry.status), true, nil
 		}
+	}
+	if !isRepair {
+		obsolete, err = t.checkOverwrittenAdditions(part)
+	}
+	if obsolete.isSet() || err != nil {
+		return command.Result{Status: obsolete.status, FailedCondition: obsolete.writeIndex}, true, err
 	}
 	if restored, err := t.checkRestoredAdditions(part, t.item.Epoch); restored.isSet() || err != nil {
 		return command.Result{Status: restored.status}, restored.isSet(), err

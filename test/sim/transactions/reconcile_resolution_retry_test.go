@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -90,7 +88,7 @@ func TestResolutionSkipsIntactRetries(t *testing.T) {
 }
 
 // The resolution erases the credit of the retry, and keeps its debit.
-func TestKnownIssueResolutionErasesRetriedLaterTransfer(t *testing.T) {
+func TestResolutionRepeatsErasedPartOfRetriedTransfer(t *testing.T) {
 	runForEachReplacement(t, func(d *disaster, replaceBalance func()) {
 		var transfer command.Request
 		dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -102,8 +100,8 @@ func TestKnownIssueResolutionErasesRetriedLaterTransfer(t *testing.T) {
 		require.NotEmpty(d.t, d.applyExports())
 		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
 		require.Empty(d.t, d.listOpenItems())
-		balance := d.readAllValues()[string(d.getAccount(1))]
-		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "107", balance) })
+		d.requireBalances(93, 107, 100)
+		d.requireRetries([]command.Request{transfer}, true)
 	})
 }
 
@@ -166,7 +164,7 @@ func TestSecondExecutionReturnsAfterResolvedRevert(t *testing.T) {
 }
 
 // The resolution erases only one of the two additions of the retry.
-func TestPartlyErasedRetryStaysOpen(t *testing.T) {
+func TestResolutionRepeatsOnlyErasedWritesOfRetry(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		var payment command.Request
 		dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -177,9 +175,10 @@ func TestPartlyErasedRetryStaysOpen(t *testing.T) {
 		})
 		d.requireRetries([]command.Request{payment}, false)
 		d.applyExports()
-		expected := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomePossiblyApplied}
+		expected := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeApplied}
 		require.Equal(d.t, expected, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
 		require.Equal(d.t, "1", d.readAllValues()[string(d.getAccount(1))+"-fees"])
+		require.Equal(d.t, "507", d.readAllValues()[string(d.getAccount(1))])
 	})
 }
 
@@ -200,7 +199,7 @@ func TestResolutionRepeatsRetriedLaterPut(t *testing.T) {
 }
 
 // The put had replaced the sum of the addition in the old site.
-func TestKnownIssueResolutionAddsToRetriedLaterPut(t *testing.T) {
+func TestResolutionOmitsAdditionThatRetriedPutReplaced(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		var put command.Request
 		dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -208,10 +207,10 @@ func TestKnownIssueResolutionAddsToRetriedLaterPut(t *testing.T) {
 			put = d.commitWrites(d.makePut(1, 55))
 		})
 		d.requireRetries([]command.Request{put}, false)
+		d.commitWrites(d.makeAddition(1, 1000))
 		d.applyExports()
 		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
 		require.Empty(d.t, d.listOpenItems())
-		balance := d.readAllValues()[string(d.getAccount(1))]
-		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.Equal(t, "55", balance) })
+		d.requireBalances(100, 1055, 100)
 	})
 }

@@ -1,0 +1,118 @@
+package reapply
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/storage/schema"
+)
+
+// A put or a delete has replaced the sums of all earlier additions in the old site. Once a client's retry has executed it, no
+// resolution may add those to its value. The retry can come at any time, so each key lists the puts and deletes that follow its
+// first conflict, and the resolution of an addition looks up their requests.
+
+const (
+	// replacementCountSuffix ends the ID of the record whose Payload is the length of that list. Transaction is the position of its
+	// last element.
+	replacementCountSuffix = "\x18"
+	// replacementPrefix starts the key of an element in the WorkListStore.
+	replacementPrefix = "r"
+)
+
+// listedReplacement is a put or a delete of a transaction in the work list.
+type listedReplacement struct {
+	position base.Version
+	// request has no RequestID outside the home of a multi-tag transaction.
+	request command.RequestRecord
+}
+
+func (s recordSet) makeReplacementKey(key []byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(replacementPrefix), makeKeyPrefix(s.generation, key)...), index)
+}
+
+// planReplacements takes a part with a conflict, and the earlier conflict of each of its writes. It does the reads of the
+// returned function, which lists the puts and deletes.
+func (t *Transaction) planReplacements(part *command.Reapplication, earlier []keyConflict) (func(), error) {
+	request := t.getRequest(part)
+	var indexes []int
+	var counts []uint64
+	for index := 0; index < len(part.Writes) && t.header.IsCommand && request.Fingerprint != 0; index++ {
+		write := &part.Writes[index]
+		if write.IsCondition || write.Delta != nil || earlier[index].transaction == 0 {
+			continue
+		}
+		last, _, err := t.records.loadKeyRecord(write.Key, replacementCountSuffix)
+		if err != nil {
+			return nil, err
+		} else if last.Transaction < t.header.Version { // A rerun blocks a part again.
+			indexes, counts = append(indexes, index), append(counts, last.Payload)
+		}
+	}
+	return func() {
+		for position, index := range indexes {
+			key, count := part.Writes[index].Key, counts[position]
+			value := codec.AppendBytes(codec.AppendUint64(codec.AppendUvarint(nil, t.header.Version), request.Fingerprint), request.RequestID)
+			t.shard.StoreWorkRecord(t.records.makeReplacementKey(key, count), value)
+			t.records.storeKeyRecord(key, replacementCountSuffix, Record{Transaction: t.header.Version, Payload: count + 1, IsPermanent: true})
+		}
+	}, nil
+}
+
+// loadReplacement returns the zero value for an element that a salvage has dropped.
+func (t *Transaction) loadReplacement(key []byte, index uint64) (listed listedReplacement, _ error) {
+	value, err := t.shard.LoadWorkRecord(t.records.makeReplacementKey(key, index))
+	if value == nil {
+		return listed, err
+	}
+	reader := codec.MakeReader(slices.Clone(value))
+	listed.position, listed.request.Fingerprint, listed.request.RequestID = base.Version(reader.ReadUvarint()), reader.ReadUint64(), reader.ReadBytes()
+	if reader.Finish() != nil {
+		return listed, schema.MakeRecordError([]byte{byte(schema.KindInternal)})
+	}
+	return listed, nil
+}
+
+// findRetriedReplacement reports whether a retry has executed a put or a delete of key that follows t, and no resolution of an
+// earlier transaction has erased that.
+func (t *Transaction) findRetriedReplacement(key []byte) (bool, error) {
+	last, _, err := t.records.loadKeyRecord(key, replacementCountSuffix)
+	if last.Transaction <= t.header.Version || err != nil {
+		return false, err
+	}
+	replaced, isReplaced, err := t.records.loadKeyRecord(key, replacedSuffix)
+	if err != nil {
+		return false, err
+	} else if !isReplaced || base.Version(replaced.Payload) > t.header.Version {
+		replaced = Record{}
+	} else if current, err := t.shard.ReadValue(key); current.Version == replaced.Transaction || current.SumOrigin.Version == replaced.Transaction || err != nil {
+		return false, err
+	}
+	for count := last.Payload; count > 0; count-- {
+		listed, err := t.loadReplacement(key, count-1)
+		if listed.position != 0 && listed.position <= t.header.Version || err != nil {
+			return false, err
+		}
+		executions, err := t.listLaterExecutions(&listed.request, [][]byte{key})
+		isIntact := func(execution Execution) bool {
+			return t.isRetry(execution) && !execution.IsRewound && execution.Version > replaced.Transaction
+		}
+		if isFound := slices.ContainsFunc(executions, isIntact); isFound || err != nil {
+			return isFound, err
+		}
+	}
+	return false, nil
+}
+
+// checkOverwrittenAdditions finds, in a resolution, an addition for whose key findRetriedReplacement holds.
+func (t *Transaction) checkOverwrittenAdditions(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if write.Delta == nil {
+			return 0, nil
+		}
+		isOverwritten, err := t.findRetriedReplacement(write.Key)
+		return selectStatus(isOverwritten, command.StatusWriteObsolete), err
+	})
+}

@@ -1,0 +1,119 @@
+package transactions
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/promotion"
+	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/test/sim"
+	"github.com/puvela/twinkv/test/sim/simtest"
+)
+
+// Each group has keys of its own in three shards, so that few later puts conceal a wrong value.
+const retryGroupCount, retryGroupKeyCount, retryGroupTransactionCount = 12, 2, 5
+
+func (d *disaster) makeGroupKey(shard base.ShardID, group, index int) []byte {
+	return d.makeKey(shard, fmt.Sprint("group", group, "/", index))
+}
+
+// putInitialGroupValues writes each key of the groups with the given probability.
+func (d *disaster) putInitialGroupValues(probability float64) {
+	for index := range retryGroupCount * retryGroupKeyCount * 3 {
+		if key := d.makeGroupKey(base.ShardID(index%3), index/3/retryGroupKeyCount, index/3%retryGroupKeyCount); d.DrawChance(probability) {
+			d.commitWrites(command.Write{Key: key, Value: []byte("5000")})
+		}
+	}
+}
+
+// drawGroupWrites returns puts, deletes and additions of one to three tags.
+func (d *disaster) drawGroupWrites(group int) (writes []command.Write) {
+	for _, shard := range d.Random.Perm(3)[:sim.DrawItem(d.Cluster, []int{1, 1, 2, 2, 3})] {
+		for range 1 + d.Random.IntN(2) {
+			write := command.Write{Key: d.makeGroupKey(base.ShardID(shard), group, d.Random.IntN(retryGroupKeyCount))}
+			switch d.Random.IntN(8) {
+			case 0:
+				write.Delete = true
+			case 1, 2:
+				write.Value = fmt.Append(nil, d.Random.IntN(1_000_000))
+			default:
+				write.Add = &command.Addition{Amount: 1 + d.Random.Int64N(1000), Min: math.MinInt64, Max: math.MaxInt64}
+			}
+			writes = append(writes, write)
+		}
+	}
+	return writes
+}
+
+// Clients retry some dropped transactions in their order: before the apply, after it, and between two resolutions. The resolution
+// of all conflicts must then give the values of the old site.
+func TestRandomResolutionsAroundRetries(t *testing.T) {
+	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
+				newDisaster(t, c).checkResolutionsAroundRetries([]transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}[seed%3])
+			})
+		})
+	}
+}
+
+func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss) {
+	d.putInitialGroupValues(1)
+	var expected map[string]string
+	var requests []command.Request
+	var retriesByPhase [3][]command.Request
+	loseTransactions(d, promotion.PromoteOptions{}, func() {
+		for group := range retryGroupCount {
+			phase := d.Random.IntN(2)
+			for range retryGroupTransactionCount {
+				writes := d.drawGroupWrites(group)
+				request := d.commitWrites(writes...)
+				if requests = append(requests, request); d.DrawChance(0.5) {
+					retriesByPhase[phase] = append(retriesByPhase[phase], request)
+				}
+				d.Logf("TRANSACTION %d phase=%d %+v", len(requests), phase, writes)
+				if d.DrawChance(0.2) {
+					phase = min(phase+1, len(retriesByPhase)-1)
+				}
+			}
+		}
+		d.RunFor(time.Second)
+		expected = d.readAllValues()
+	})
+	retryRequests := func(phase int) {
+		for _, request := range retriesByPhase[phase] {
+			require.Equal(d.t, command.StatusApplied, d.retryRequest(request).Result.Status)
+		}
+	}
+	resolveItems := func(items []reconcile.WorkItem) {
+		require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeAlreadyApplied}, d.resolveItems(command.ReapplyForce, items...))
+	}
+	d.putInitialGroupValues(0.3)
+	retryRequests(0)
+	preview, err := d.exports.TryApply(d.getExports(), true)
+	require.NoError(d.t, err)
+	require.Len(d.t, d.applyExports(), len(preview.Conflicts), "the dry run")
+	if retryRequests(1); d.DrawChance(0.5) {
+		d.applyExports()
+	}
+	items := d.listOpenItems()
+	for batch := range slices.Chunk(items[:d.Random.IntN(len(items)+1)], sim.DrawItem(d.Cluster, []int{1, 100})) {
+		resolveItems(batch)
+	}
+	if retryRequests(2); d.DrawChance(0.5) {
+		d.applyExports()
+	}
+	resolveItems(d.listOpenItems())
+	require.Equal(d.t, expected, d.readAllValues())
+	d.requireRetries(requests, true)
+	require.Empty(d.t, d.applyExports())
+	require.Equal(d.t, expected, d.readAllValues())
+}
