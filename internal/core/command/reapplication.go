@@ -59,7 +59,8 @@ type ExportedWrite struct {
 	HadTTL bool
 	// ExpiryOrigin belongs to the Delta of a transaction with one tag.
 	ExpiryOrigin ExpiryOrigin
-	// IsOverwritten is set, only in the history and in a piece of a removal, in a put whose key the transaction writes again. That has its Value.
+	// IsOverwritten is set, only in the history and in a piece of a removal, in a put whose key the transaction writes again, or in a piece
+	// also a later one of its epoch. That put has its Value.
 	IsOverwritten bool
 	// IsValueUnknown is set in a put after which the transaction may have deleted Key. No shard installs it.
 	IsValueUnknown bool

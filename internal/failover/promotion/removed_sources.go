@@ -33,6 +33,8 @@ type partSource struct {
 type storedShard struct {
 	id      uint32
 	sources []*partSource
+	// isAbandoned is set if a salvage has ended the removal before the shard had stored its writes.
+	isAbandoned bool
 }
 
 func (s *storedShard) getSource() *partSource { return s.sources[0] }
@@ -45,6 +47,7 @@ func (s *storedShard) recordFailure(endVersion base.Version) {
 
 func (s *storedShard) addReplica(nodeIndex int, stored *failoverpb.StoredRemoval) {
 	partCount := max(stored.PartCount, 1) // An abandoned removal has none, and reads as one.
+	s.isAbandoned = s.isAbandoned || stored.PartCount == 0
 	for _, source := range s.sources {
 		if source.term == stored.Term && source.partCount == partCount {
 			source.nodeIndexes = append(source.nodeIndexes, nodeIndex)

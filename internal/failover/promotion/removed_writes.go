@@ -39,6 +39,8 @@ type RemovedWritesOptions struct {
 	CreateExport func(cluster base.ClusterID, generation base.Generation) (RemovalExport, error)
 	// WaitForRetry pauses, and reports whether to try again after failureCount consecutive attempts without progress.
 	WaitForRetry func(failureCount int) bool
+	// acceptsAbandonedShards lets a promotion end. Its report tells that those shards are not at the consistent point.
+	acceptsAbandonedShards bool
 }
 
 // RemovedWritesSummary describes a result of ExportRemovedWrites.
@@ -53,6 +55,8 @@ type RemovedWritesSummary struct {
 	ReleasedShards    []uint32 `json:"released_shards,omitempty"`
 	UnavailableShards []uint32 `json:"unavailable_shards,omitempty"`
 	UnreadableShards  []uint32 `json:"unreadable_shards,omitempty"`
+	// AbandonedShards have no write in the export, because a salvage has ended their removal. Their keys keep the readable ones.
+	AbandonedShards []uint32 `json:"abandoned_shards,omitempty"`
 
 	clusterVersion version.Version
 }
@@ -78,6 +82,7 @@ func (s *RemovedWritesSummary) checkComplete() (err error) {
 	}
 	addCause(s.UnavailableShards, "have no reachable replica that has completed the removal")
 	addCause(s.UnreadableShards, "have a removed write that no replica can read")
+	addCause(s.AbandonedShards, "have had a salvage instead of the removal, so their keys still have those writes that it did not list as lost")
 	addCause(s.ReleasedShards, "do not store theirs, because those are released or an earlier release has removed them")
 	return err
 }
@@ -113,7 +118,7 @@ func completeExport(c *failover.Coordinator, plan *failoverpb.Plan, options Prom
 	}
 	defer options.startPhase(c, "export the removed writes")()
 	summary, err := exportStoredWrites(c, plan, RemovedWritesOptions{
-		Generation: base.Generation(plan.Report.Generation), WaitForRetry: options.WaitForRetry,
+		Generation: base.Generation(plan.Report.Generation), WaitForRetry: options.WaitForRetry, acceptsAbandonedShards: true,
 		CreateExport: func(base.ClusterID, base.Generation) (RemovalExport, error) {
 			return options.Exports.RecreateExport(plan)
 		},
@@ -198,7 +203,9 @@ func (r *removedWritesCopier) locateShards(plan *failoverpb.Plan) (err error) {
 	for shard := range uint32(r.view.ShardCount) {
 		switch {
 		case shardsByID[shard] != nil:
-			r.shards = append(r.shards, shardsByID[shard])
+			if r.shards = append(r.shards, shardsByID[shard]); shardsByID[shard].isAbandoned {
+				r.summary.AbandonedShards = append(r.summary.AbandonedShards, shard)
+			}
 		case isUnaffected[shard] || plan != nil && r.lastVersions[shard] == 0:
 		case isReleased[shard]:
 			r.summary.ReleasedShards = append(r.summary.ReleasedShards, shard)
@@ -221,6 +228,9 @@ func listLastRemovedVersions(plan *failoverpb.Plan) map[uint32]base.Version {
 func (r *removedWritesCopier) createExport(options RemovedWritesOptions) (*RemovedWritesSummary, error) {
 	if len(r.shards) == 0 && len(r.summary.UnavailableShards) == 0 {
 		return nil, fmt.Errorf("generation=%d: %w; %d have released theirs", options.Generation, ErrNoRemovedWrites, len(r.summary.ReleasedShards))
+	}
+	if options.acceptsAbandonedShards {
+		r.summary.AbandonedShards = nil
 	}
 	for r.summary.ExportPath == "" {
 		if err := r.attemptExport(options); err != nil {

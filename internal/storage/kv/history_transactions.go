@@ -202,14 +202,16 @@ func (p pastReader) locateWrittenValue(userKey []byte, version base.Version, rea
 		if err != nil {
 			return valueLocation{}, err
 		}
-		return makeValueLocation(key, record)
+		location, err := makeValueLocation(key, record)
+		location.isIntermediate = record.Exists()
+		return location, err
 	}
 	stored, isFound, err := p.reader.Get(key, nil)
 	if err != nil || !isFound {
 		return valueLocation{}, err
 	}
 	value, err := schema.DecodeValue(key, stored)
-	return valueLocation{Value: value, size: len(value.Body)}, err
+	return valueLocation{Value: value, size: len(value.Body), isIntermediate: true}, err
 }
 
 // findValue is getValue with readsBody, and otherwise locateValue.

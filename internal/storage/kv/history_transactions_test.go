@@ -9,13 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -197,8 +195,8 @@ func TestReplicaThatLagsAtFinalizationStoresSameRemovedValues(t *testing.T) {
 	require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2))
 }
 
-// The follower keeps no short intermediate value of a recorded command, but the leader's history of version.V5 refers to it.
-func TestKnownIssueReplicaThatLagsAtFinalizationLacksShortValue(t *testing.T) {
+// The follower keeps no short intermediate value of a recorded command, but the leader's history of version.V5 needs it.
+func TestReplicaThatLagsAtFinalizationStoresShortValue(t *testing.T) {
 	key, addition := []byte("a"), &command.Addition{Amount: 1, Max: 100}
 	var entries []raft.Entry
 	for index, writes := range [][]command.Write{
@@ -216,16 +214,11 @@ func TestKnownIssueReplicaThatLagsAtFinalizationLacksShortValue(t *testing.T) {
 	log := startRemoval(t, entries, 1)
 	log.completeRemoval(leader)
 	log.applyTo(currentFollower)
-	_, err := log.tryApply(follower)
-	if err != nil {
-		require.ErrorIs(t, err, ErrCorrupt)
-	}
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+	log.applyTo(follower)
+	require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2))
 }
 
-// A replica that lacks a value fails, and continues from an image.
-func TestReplicasOfDifferentHistoryVersionsStoreNoDifferentRemovedValue(t *testing.T) {
-	comparedCount := 0
+func TestReplicasOfDifferentHistoryVersionsStoreSameRemovedValues(t *testing.T) {
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		entries := drawCommandLog(random).entries[:2+random.IntN(12)]
@@ -235,15 +228,10 @@ func TestReplicasOfDifferentHistoryVersionsStoreNoDifferentRemovedValue(t *testi
 		follower.RaiseVersion(version.V6)
 		log := startRemoval(t, entries, 1)
 		log.completeRemoval(leader)
-		if _, err := log.tryApply(follower); err != nil {
-			require.ErrorIs(t, err, ErrCorrupt, "seed=%d", seed)
-			continue
-		}
+		_, err := log.tryApply(follower)
+		require.NoError(t, err, "seed=%d", seed)
 		require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2), "seed=%d", seed)
-		comparedCount++
 	}
-	t.Logf("comparedCount=%d", comparedCount)
-	require.Positive(t, comparedCount)
 }
 
 // A replica of version.V5 decodes the history in an image, and the pieces in a step of a removal.

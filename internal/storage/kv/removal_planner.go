@@ -80,7 +80,9 @@ func (s *Store) OpenRemovalPlanner(shard base.ShardID) (*RemovalPlanner, error) 
 	if err != nil {
 		return nil, errors.Join(s.damage.observeError(shard, err), image.Close())
 	}
-	planner.hasVersion6 = s.hasVersion6.Load()
+	if planner.hasVersion6 = s.hasVersion6.Load(); planner.reader != nil {
+		planner.reader.inlinesIntermediateValues = planner.hasVersion6
+	}
 	return planner, nil
 }
 

@@ -54,6 +54,9 @@ type RemovalReader struct {
 	*unitReader
 	// readsValues is unset if each put with needsValue has a RemovalPage.replacedEpochs element instead of its value.
 	readsValues bool
+	// inlinesIntermediateValues exempts those from needsValue. Each replica records its history under the cluster version at which
+	// it applies an entry, so another one may lack them.
+	inlinesIntermediateValues bool
 	// items are the rest of the current epoch.
 	items []removalItem
 	// followingItems are those of the next epoch that has any.
@@ -97,7 +100,7 @@ func (s *Store) OpenRemoval(
 	if err != nil {
 		return nil, err
 	}
-	reader.HasReapplication = image.mayHaveDecisionFrom(epoch)
+	reader.HasReapplication, reader.inlinesIntermediateValues = image.mayHaveDecisionFrom(epoch), s.hasVersion6.Load()
 	return reader, nil
 }
 
@@ -192,7 +195,12 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 		return nil
 	}
 	write, value, err := r.exportWrite(item, r.readsValues)
-	if piece.Writes = append(piece.Writes, write); value.Version != 0 {
+	isInline := value.isIntermediate && r.inlinesIntermediateValues
+	if isInline && !r.readsValues && err == nil {
+		write, value, err = r.exportWrite(item, true)
+	}
+	write.IsOverwritten = write.IsOverwritten || isInline
+	if piece.Writes = append(piece.Writes, write); value.Version != 0 && !isInline {
 		page.replacedEpochs = append(page.replacedEpochs, value.replacedEpoch)
 	}
 	page.Size += RemovalItemSize + len(write.Key) + max(value.size, len(write.Value))

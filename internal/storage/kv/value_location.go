@@ -14,6 +14,8 @@ type valueLocation struct {
 	size int
 	// replacedEpoch is that of the schema.KindUndo record, or zero for a current value.
 	replacedEpoch base.Epoch
+	// isIntermediate is set if the epoch of the value has replaced it. Only a replica with the same kind of history has its record.
+	isIntermediate bool
 }
 
 func makeValueLocation(key []byte, record engine.Record) (valueLocation, error) {

@@ -56,6 +56,9 @@ func TestSalvageAbandonsRemoval(t *testing.T) {
 		report, err := promotion.PromoteSecondary(u.NewCoordinator(nil), l.Options)
 		require.NoError(t, err)
 		require.False(t, report.Consistent)
+		_, copied, err := u.ExportRemovedWrites(0)
+		require.ErrorIs(t, err, promotion.ErrRemovalIncomplete)
+		require.Equal(t, []uint32{uint32(u.CurrentShard)}, copied.AbandonedShards)
 		// The shard accepts a dropped write only after the position of its removed ones.
 		next := base.Version(sim.FindAffectedShard(report.Shards, u.CurrentShard).RemovedVersions.Last + 1)
 		dropped := reconcile.Transaction{Shard: u.CurrentShard, Reapplication: command.Reapplication{
