@@ -28,6 +28,8 @@ const noArbiter = "none"
 // feedRetentionFlag is the only duration that may be zero.
 const feedRetentionFlag = "feed-retention"
 
+const dropAsyncHistoryFlag = "drop-async-history"
+
 func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{Use: "settings", Short: "Show or change the cluster-wide timeouts, async policy and link budget"}
 	command.AddCommand(newSettingsSetCommand(globals), &cobra.Command{
@@ -52,6 +54,7 @@ func newSettingsCommand(globals *cmdutil.Globals) *cobra.Command {
 				t.AddRow("clock_margin", settings.ClockMargin)
 				t.AddRow("repair_after", settings.RepairAfter)
 				t.AddRow("history_retention", settings.HistoryRetention)
+				t.AddRow("drop_async_history", settings.DropsAsyncHistory)
 				t.AddRow("feed_retention", settings.FeedRetention)
 				t.AddRow("link_mbit", settings.LinkBitsPerSecond/config.BitsPerMegabit)
 				t.AddRow("link_budget_percent", settings.LinkBudgetPercent)
@@ -76,6 +79,8 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 	values.StringVar(&settings.ArbiterName, "arbiter-name", "", "name in the arbiter's certificate")
 	values.DurationVar(&settings.HistoryRetention, "history-retention", 0, "how long snapshots stay readable")
 	values.DurationVar(&settings.FeedRetention, feedRetentionFlag, 0, "how long the change feed keeps a change; 0 disables the feed")
+	values.BoolVar(&settings.DropsAsyncHistory, dropAsyncHistoryFlag, false,
+		"let a full primary node delete the history that 'dr reconcile' needs for async writes, instead of refusing puts")
 	megabits := values.Uint32("link-mbit", 0, "capacity of the link between the sites")
 	percent := values.Uint8("link-budget-percent", 0, "share of the link for writes and catch-up together")
 	command := &cobra.Command{Use: "set", Short: "Change settings on the running cluster", Args: cobra.NoArgs}
@@ -93,9 +98,17 @@ func newSettingsSetCommand(globals *cmdutil.Globals) *cobra.Command {
 		if values.Changed(feedRetentionFlag) {
 			update.FeedRetentionMs = new(settings.FeedRetention.Milliseconds())
 		}
+		if values.Changed(dropAsyncHistoryFlag) {
+			update.DropAsyncHistory = &settings.DropsAsyncHistory
+		}
 		current, _, err := globals.FetchStatus(command.Context())
 		if err != nil {
 			return err
+		}
+		if settings.DropsAsyncHistory && current.ClusterVersion != 0 { // A controller of version 5 would ignore the field.
+			if err := version.CheckFeature("--"+dropAsyncHistoryFlag, version.Version(current.ClusterVersion), version.V6); err != nil {
+				return err
+			}
 		}
 		if settings.FeedRetention > 0 && current.ClusterVersion != 0 { // A controller of version 4 would ignore the field.
 			if err := version.CheckFeature("the change feed", version.Version(current.ClusterVersion), version.V5); err != nil {

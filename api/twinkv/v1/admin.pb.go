@@ -1904,8 +1904,11 @@ type Settings struct {
 	FeedRetainedEpochs []uint64 `protobuf:"varint,51,rep,packed,name=feed_retained_epochs,json=feedRetainedEpochs,proto3" json:"feed_retained_epochs,omitempty"`
 	// The first epoch of the first generation that has begun at cluster version 6, or zero. An update ignores it.
 	FeedVersion6Epoch uint64 `protobuf:"varint,52,opt,name=feed_version6_epoch,json=feedVersion6Epoch,proto3" json:"feed_version6_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Lets a primary node that is short of disk space delete the history from which `dr reconcile` exports async writes.
+	// It needs cluster version 6.
+	DropAsyncHistory *bool `protobuf:"varint,60,opt,name=drop_async_history,json=dropAsyncHistory,proto3,oneof" json:"drop_async_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -2048,6 +2051,13 @@ func (x *Settings) GetFeedVersion6Epoch() uint64 {
 		return x.FeedVersion6Epoch
 	}
 	return 0
+}
+
+func (x *Settings) GetDropAsyncHistory() bool {
+	if x != nil && x.DropAsyncHistory != nil {
+		return *x.DropAsyncHistory
+	}
+	return false
 }
 
 type GetHistoryRequest struct {
@@ -5035,7 +5045,7 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12&\n" +
-	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xf6\x05\n" +
+	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\"\xc0\x06\n" +
 	"\bSettings\x12+\n" +
 	"\x12max_write_stall_ms\x18\x01 \x01(\x03R\x0fmaxWriteStallMs\x12$\n" +
 	"\x0easync_after_ms\x18\x02 \x01(\x03R\fasyncAfterMs\x12(\n" +
@@ -5053,10 +5063,12 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\rrevoked_names\x18( \x03(\tR\frevokedNames\x12/\n" +
 	"\x11feed_retention_ms\x182 \x01(\x03H\x02R\x0ffeedRetentionMs\x88\x01\x01\x120\n" +
 	"\x14feed_retained_epochs\x183 \x03(\x04R\x12feedRetainedEpochs\x12.\n" +
-	"\x13feed_version6_epoch\x184 \x01(\x04R\x11feedVersion6EpochB\x12\n" +
+	"\x13feed_version6_epoch\x184 \x01(\x04R\x11feedVersion6Epoch\x121\n" +
+	"\x12drop_async_history\x18< \x01(\bH\x03R\x10dropAsyncHistory\x88\x01\x01B\x12\n" +
 	"\x10_arbiter_addressB\x0e\n" +
 	"\f_writes_heldB\x14\n" +
-	"\x12_feed_retention_ms\"\x13\n" +
+	"\x12_feed_retention_msB\x15\n" +
+	"\x13_drop_async_history\"\x13\n" +
 	"\x11GetHistoryRequest\"\x92\x01\n" +
 	"\x12GetHistoryResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.twinkv.v1.AuditEventR\x06events\x12\x14\n" +

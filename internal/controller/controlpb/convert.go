@@ -111,6 +111,9 @@ func EncodeSettings(settings topology.Settings) *twinkvv1.Settings {
 	if settings.WritesHeld {
 		encoded.WritesHeld = new(true)
 	}
+	if settings.DropsAsyncHistory {
+		encoded.DropAsyncHistory = new(true)
+	}
 	if settings.FeedRetention != 0 {
 		encoded.FeedRetentionMs = new(settings.FeedRetention.Milliseconds())
 	}
@@ -140,6 +143,7 @@ func DecodeSettings(settings *twinkvv1.Settings) topology.Settings {
 		ArbiterAddress:    settings.GetArbiterAddress(),
 		ArbiterName:       settings.GetArbiterName(),
 		WritesHeld:        settings.GetWritesHeld(),
+		DropsAsyncHistory: settings.GetDropAsyncHistory(),
 		RevokedNames:      topology.MakeNameList(settings.GetRevokedNames()),
 
 		FeedRetention:      time.Duration(settings.GetFeedRetentionMs()) * time.Millisecond,

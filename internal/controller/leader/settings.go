@@ -31,6 +31,11 @@ func (l *Leader) updateSettings(update *twinkvv1.Settings) (*controlpb.Change, s
 	if err := checkFeedUpdate(update, l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}
+	if update.GetDropAsyncHistory() {
+		if err := version.CheckFeature("drop_async_history", l.state.Topology.ClusterVersion, version.V6); err != nil {
+			return nil, "", status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
 	if err := checkArbiterName(&l.state.Settings, controlpb.DecodeSettings(next), l.state.Topology); err != nil {
 		return nil, "", status.Error(codes.InvalidArgument, err.Error())
 	}

@@ -44,6 +44,8 @@ type Settings struct {
 	RepairAfter time.Duration
 	// HistoryRetention is how long snapshots stay readable.
 	HistoryRetention time.Duration
+	// DropsAsyncHistory lets a primary node delete the history of async writes instead of refusing puts. The cluster file cannot set it.
+	DropsAsyncHistory bool
 	// FeedRetention is how long the change feed keeps a change after the floor has passed it. Zero disables the feed. The
 	// cluster file cannot set it.
 	FeedRetention time.Duration

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/feedserver"
 	"github.com/puvela/twinkv/internal/node/retention"
 	"github.com/puvela/twinkv/internal/node/snapshotserver"
@@ -32,6 +33,9 @@ type historyHost struct{ nodeView }
 func (h historyHost) GetWallTime() time.Time    { return h.environment.GetWallTime() }
 func (h historyHost) GetDiskUsage() space.Usage { return h.space.GetUsage() }
 func (h historyHost) CountShards() int          { return len(h.replicas) }
+func (h historyHost) GetStateID() base.StateID  { return h.identity.StateID }
+
+func (h historyHost) GetClusterVersion() version.Version { return h.topology.ClusterVersion }
 
 func (h historyHost) IsDamaged(shard base.ShardID) bool {
 	r := h.findReplica(shard)

@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/epoch"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
@@ -23,6 +24,8 @@ type Host interface {
 	GetSettings() *topology.Settings
 	GetDiskUsage() space.Usage
 	IsInSecondarySite() bool
+	GetStateID() base.StateID
+	GetClusterVersion() version.Version
 	// CountShards returns a number above the ID of each shard that has a replica on the node.
 	CountShards() int
 	// IsDamaged reports whether the node has a replica of shard with unreadable records.
@@ -42,6 +45,12 @@ type Expirer struct {
 	stepAt    env.Instant
 }
 
+// keepsAsyncHistory is false below version.V6, where no operator could set DropsAsyncHistory.
+func keepsAsyncHistory(host Host) bool {
+	mayHaveAsyncWrites := !host.IsInSecondarySite() && host.GetStateID().GetMode() != base.ModeSync
+	return mayHaveAsyncWrites && !host.GetSettings().DropsAsyncHistory && host.GetClusterVersion() >= version.V6
+}
+
 // RunTick runs a step if one is due. The node must take part in Raft, because its settings may be outdated otherwise.
 func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 	if e.RestoreHolds(now, epochs.GetCatalog()); now < e.stepAt {
@@ -56,6 +65,7 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 			return epochs.GetCatalog().FindOldestRetained(host.GetWallTime(), duration)
 		},
 	}
+	conditions.KeepsAsyncHistory = keepsAsyncHistory(host)
 	oldest := e.UpdateBound(conditions)
 	conditions.Retention = host.GetSettings().FeedRetention
 	oldestInFeed := e.Feed.UpdateBound(conditions, e.secondaryEpoch)

@@ -43,6 +43,8 @@ type Conditions struct {
 	IsInSecondarySite bool
 	SiteEpoch         base.Epoch
 	CurrentEpoch      base.Epoch
+	// KeepsAsyncHistory is set if the history above the floor may be the only means to export async writes, and no operator has given it up.
+	KeepsAsyncHistory bool
 	// FindEpoch returns the epoch of the oldest snapshot that a retention covers.
 	FindEpoch func(retention time.Duration) base.Epoch
 }
@@ -79,7 +81,8 @@ func (h *History) RestoreHolds(now env.Instant, catalog *epoch.Catalog) {
 
 // UpdateBound returns the epoch of the oldest snapshot whose history must stay. Short of disk space, it gives up the
 // holds first. A consistent promotion needs the history above the floor, so the secondary site keeps that until space.LevelFull.
-// An export needs it in the primary site, whose archive shrinks meanwhile. There it stays until it would cost a put, or is incomplete.
+// An export needs it in the primary site, whose archive shrinks meanwhile. There it stays with KeepsAsyncHistory, so a full disk
+// refuses puts. Otherwise it stays until it would cost a put, or is incomplete.
 func (h *History) UpdateBound(c Conditions) base.Epoch {
 	required := h.secondaryEpoch
 	if c.IsInSecondarySite && c.SiteEpoch != 0 {
@@ -91,9 +94,11 @@ func (h *History) UpdateBound(c Conditions) base.Epoch {
 		return h.oldestRetained
 	}
 	bound := c.FindEpoch(min(c.Retention, computeLowSpaceRetention(c.Disk)))
-	if c.Disk.Level >= space.LevelFull {
+	isFull := c.Disk.Level >= space.LevelFull
+	if isFull {
 		bound = c.CurrentEpoch + 1
-	} else if c.IsInSecondarySite || required >= h.droppedEpoch && !h.trend.isNearlyFull(c.Disk) {
+	}
+	if c.KeepsAsyncHistory || !isFull && (c.IsInSecondarySite || required >= h.droppedEpoch && !h.trend.isNearlyFull(c.Disk)) {
 		return min(bound, required)
 	}
 	if bound > required {

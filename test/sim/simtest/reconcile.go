@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -212,8 +214,18 @@ func MakeForgetfulOptions() sim.Options {
 }
 
 // ExpireHistory makes the primary site of a cluster with MakeForgetfulOptions drop its history, which it keeps behind a cut
-// link for as long as it has disk space.
-func ExpireHistory(c *sim.Cluster) { SetTemporaryDiskLevel(c, space.LevelFull) }
+// link unless an operator gives it up.
+func ExpireHistory(c *sim.Cluster) {
+	AllowHistoryLoss(c)
+	SetTemporaryDiskLevel(c, space.LevelFull)
+}
+
+// AllowHistoryLoss sets drop_async_history, which every node assumes below version.V6.
+func AllowHistoryLoss(c *sim.Cluster) {
+	if c.GetTopology().ClusterVersion >= version.V6 {
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{DropAsyncHistory: new(true)}})
+	}
+}
 
 // SetTemporaryDiskLevel keeps the disks of the primary site at temporaryLevel for 30 s, and waits as long afterwards.
 func SetTemporaryDiskLevel(c *sim.Cluster, temporaryLevel space.Level) {

@@ -1,13 +1,13 @@
 package transactions
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -39,8 +39,40 @@ func TestLowDiskKeepsAsyncTransfersRecoverable(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFullDiskMakesAsyncTransfersConflicts(t *testing.T) {
-	applyAfterLackOfSpace(t, space.LevelFull, func(_ *disaster, conflicts []reconcile.Reason) {
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, conflicts) })
+func TestFullDiskKeepsAsyncTransfersRecoverable(t *testing.T) {
+	applyAfterLackOfSpace(t, space.LevelFull, func(d *disaster, conflicts []reconcile.Reason) {
+		require.Empty(t, conflicts)
+		d.requireBalances(0, 200)
 	})
+}
+
+// The return of the link and drop_async_history each end the retention of a full site.
+func TestFullDiskReleasesAsyncHistory(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDropped=", isDropped), func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				healLink := simtest.CutLinkUntilAsync(d.Cluster)
+				d.commitTransfer(0, 1, 1)
+				hasHistory := func() bool {
+					state, _ := d.FindLeader(0).GetNode().GetStore().GetShardState(0)
+					return state.HistoryStart <= state.GetLastCommandEpoch()
+				}
+				for _, p := range d.GetSiteNodes(simtest.East) {
+					p.DiskUsage.Level, p.HasLackedSpace = space.LevelFull, true
+				}
+				d.RunFor(30 * time.Second)
+				require.True(t, hasHistory())
+				if isDropped {
+					simtest.AllowHistoryLoss(d.Cluster)
+				} else {
+					healLink()
+				}
+				d.RunFor(30 * time.Second)
+				require.False(t, hasHistory())
+				for _, p := range d.GetSiteNodes(simtest.East) {
+					p.DiskUsage.Level = space.LevelNormal
+				}
+			})
+		})
+	}
 }

@@ -44,6 +44,7 @@ func runMergedRevertsTest(t *testing.T, options promotion.PromoteOptions, betwee
 		for range 100 {
 			d.commitWrites(d.makeNote(0, "note", strings.Repeat("x", 1000)))
 		}
+		simtest.AllowHistoryLoss(c)
 		for _, level := range []space.Level{space.LevelFull, space.LevelNormal} {
 			for _, p := range hosts {
 				p.DiskUsage.Level = level
