@@ -6,5 +6,5 @@
 - **Cause.** The lagging replicas applied those entries under version 6. They kept the long value as the intermediate one of its key and version, and omitted the short one, which their record of the command has.
   A leader with a history of version 5 planned a piece that refers to that key and version, and each replica stored what it had there.
 - **Fix.** After a command has replaced its own put, its last value is kept too, so a key and version identify the same value in both formats.
-- **Tests.** `TestReplicaThatLagsAtFinalizationStoresSameRemovedValues`, and `TestReplicasOfDifferentHistoryVersionsStoreNoDifferentRemovedValue` with random logs.
-  In 62 of its 1,000 short logs the follower lacks a value, reports that, and would continue from an image.
+- **Tests.** `TestReplicaThatLagsAtFinalizationStoresSameRemovedValues`, and `TestReplicasOfDifferentHistoryVersionsStoreSameRemovedValues` with random logs.
+  In 62 of its 1,000 short logs the follower still lacked a value, until [steps carried those](promotion-during-upgrade-damages-lagging-replicas.md).

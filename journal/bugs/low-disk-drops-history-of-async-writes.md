@@ -15,4 +15,6 @@ Now a primary node at `disk-low` drops it below 2.5 reserves, or if the lowest l
 
 **Cost.** A load that starts less than 30 s before `disk-low` has only half a reserve of margin.
 
-**Open.** Near `disk-full` the node still drops it (`TestKnownIssueFullDiskMakesAsyncTransfersConflicts`). Otherwise no delete could free space outside sync, so a full disk would refuse puts until the other site returns or the disk grows. That alternative was not built.
+**Final fix.** Near `disk-full` the node still dropped the history, to keep accepting writes that it could then not export. Outside sync, a primary node now keeps it at every level, and refuses puts with `disk_full`.
+No delete frees space then, so the operator adds space, restores the link, or sets `drop_async_history`, which selects the rules above. They also apply in sync and below cluster version 6, which has no such setting.
+The cost is availability in a long outage. `TestFullDiskKeepsAsyncTransfersRecoverable` and `TestFullDiskReleasesAsyncHistory` show both sides.

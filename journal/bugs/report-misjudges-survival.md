@@ -17,6 +17,12 @@ secondary disks are the same whether the old site kept an unproven entry or repl
 
 The rule above called a transfer undecided whenever one of its versions was not retained, because an earlier attempt might have all its prepares. That attempt needs an intent in each shard at the end of the retained log.
 The survey now reports the shards that have none, and no unapplied step, as `transactions_settled`. A part that is not retained there is absent (`TestReportDecidesDroppedTransfer`, and the rule of `TestRandomPaymentsReturnOnce`).
-Shards that the disaster caught within a transaction stay undecided: the report would need the request ID of each intent, and the outcome that the promoted site decides only later.
-That is **open** (`TestKnownIssueReportLeavesTransferBesideOpenAttemptUndecided`). On real processes, a crash during a burst of 6,000 payments in 16 shards left no shard settled:
-in six disasters, the rule misjudged no payment, and left 93 to 97% undecided.
+On real processes, a crash during a burst of 6,000 payments in 16 shards left no shard settled: in six disasters, the rule misjudged no payment, and left 93 to 97% undecided.
+
+An earlier attempt can commit only if its home has its prepare, and only the home has the request ID. So each unsettled shard now lists the request IDs of its own intents and unapplied prepares, and any other request with a dropped part is absent
+(`TestReportDecidesTransferBesideOpenAttempt`). A node lists at most 64 KiB, which bounds the plan.
+
+## Programs with the first rule
+
+A program that followed the first rule still got wrong answers, because the field had kept its name. The printed report now has `retained_versions` only where that rule is exact, and `inexact_retained_versions` elsewhere.
+Such a program then finds a shard without ranges, for which the manual has always said to read a key (`TestReportMarksInexactShards`).

@@ -12,7 +12,21 @@ If only some are, or a key has had another write than an addition since, it stay
 Listing alone would not have been enough: a client can also retry between `apply` and the resolution, which then answered `already_applied`. Refusing the earlier conflict would have let one retry block a revert in all shards.
 The first version listed the retry only behind a put or a delete, and its dry run disagreed with the real run. Both now use the ordinary rule for dependents.
 
-**Open.** The home of a multi-tag transaction answers that it is present before any shard checks its dependencies, and a resolution cannot execute only the erased parts. The resolution of a multi-tag transaction or of an addition records no key.
+## Several tags, and additions before a put
 
-**Test.** `TestResolutionRepeatsRetriedLaterWrites`, `TestResolutionRepeatsRetriedLaterPut`, `TestResolutionSkipsIntactRetries` and `TestPartlyErasedRetryStaysOpen`.
-`TestKnownIssueResolutionErasesRetriedLaterTransfer` and `TestKnownIssueResolutionAddsToRetriedLaterPut` show what is open.
+The first fix left three cases: a retried transfer, the resolution of a transfer, and an addition that lands on a retried later put.
+
+- The home answers `StatusRetried` instead of closing the transaction, and `apply` lists it if any part depends on a conflict. Its resolution is an attempt with `IsRepair`, in which each shard accepts only erased writes.
+  A shard answers `StatusWriteObsolete` for any other key, and the command repeats the attempt without it. That also repairs a partly erased retry of one tag.
+- Each key lists the puts and deletes that follow its first conflict. The resolution of an addition looks up their request IDs or receipts, and omits the addition if a retry has executed one.
+  A shard whose writes are all omitted still stores its receipt: without it, the random test's later retries failed with `partly_applied`.
+
+Repeating the put after the addition would have been simpler, but erases what clients have added since the retry. Adding the retried writes within the earlier resolution would need a search for each put, and other values than the staged ones of a revert.
+
+**Cost.** Two records for each listed put that follows a conflict. A retried transfer needs one attempt for each intact key. An addition reads the later listed puts of its key until it finds a retry. No client's write does more work.
+
+**Limit.** An operator who resolves a later conflict of a key before an earlier put gets the earlier value, with or without retries.
+
+**Test.** `TestRandomResolutionsAroundRetries` draws puts, deletes and additions of up to three tags, retries them before the `apply`, after it and between resolutions, and requires the old site's values.
+The scripted cases are `TestResolutionRepeatsRetriedLaterWrites`, `TestResolutionRepeatsRetriedLaterPut`, `TestResolutionSkipsIntactRetries`, `TestResolutionRepeatsOnlyErasedWritesOfRetry`,
+`TestResolutionRepeatsErasedPartOfRetriedTransfer` and `TestResolutionOmitsAdditionThatRetriedPutReplaced`.

@@ -995,8 +995,14 @@ type AffectedShard struct {
 	// In a PromotionReport: set if the retained log leaves no attempt of a multi-tag transaction open, so that the shard
 	// writes no part whose version is not in retained_versions.
 	TransactionsSettled bool `protobuf:"varint,72,opt,name=transactions_settled,json=transactionsSettled,proto3" json:"transactions_settled,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Without transactions_settled: set if open_request_ids has each open attempt with a request ID whose home is this shard.
+	OpenRequestsListed bool     `protobuf:"varint,73,opt,name=open_requests_listed,json=openRequestsListed,proto3" json:"open_requests_listed,omitempty"`
+	OpenRequestIds     []string `protobuf:"bytes,74,rep,name=open_request_ids,json=openRequestIds,proto3" json:"open_request_ids,omitempty"`
+	// In the output of `dr promote` and `dr report`, this replaces retained_versions unless those decide each write of the shard:
+	// without transactions_settled, or if last_retained_version exceeds last_committed_version.
+	InexactRetainedVersions []*VersionRange `protobuf:"bytes,75,rep,name=inexact_retained_versions,json=inexactRetainedVersions,proto3" json:"inexact_retained_versions,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AffectedShard) Reset() {
@@ -1118,6 +1124,27 @@ func (x *AffectedShard) GetTransactionsSettled() bool {
 		return x.TransactionsSettled
 	}
 	return false
+}
+
+func (x *AffectedShard) GetOpenRequestsListed() bool {
+	if x != nil {
+		return x.OpenRequestsListed
+	}
+	return false
+}
+
+func (x *AffectedShard) GetOpenRequestIds() []string {
+	if x != nil {
+		return x.OpenRequestIds
+	}
+	return nil
+}
+
+func (x *AffectedShard) GetInexactRetainedVersions() []*VersionRange {
+	if x != nil {
+		return x.InexactRetainedVersions
+	}
+	return nil
 }
 
 // ShardRecoveryReport is the result of forcing the shards that have lost their majority.
@@ -1406,7 +1433,7 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	"\tstate_ids\x18\x04 \x03(\x04R\bstateIds\"8\n" +
 	"\fVersionRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xb7\x05\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xe8\x06\n" +
 	"\rAffectedShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\x15last_retained_version\x18\x02 \x01(\x04H\x00R\x13lastRetainedVersion\x88\x01\x01\x129\n" +
@@ -1421,7 +1448,10 @@ const file_api_twinkv_v1_recovery_proto_rawDesc = "" +
 	" \x03(\v2\x17.twinkv.v1.VersionRangeR\x12removedVersionGaps\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12\x1a\n" +
 	"\bcomplete\x18G \x01(\bR\bcomplete\x121\n" +
-	"\x14transactions_settled\x18H \x01(\bR\x13transactionsSettledB\x18\n" +
+	"\x14transactions_settled\x18H \x01(\bR\x13transactionsSettled\x120\n" +
+	"\x14open_requests_listed\x18I \x01(\bR\x12openRequestsListed\x12(\n" +
+	"\x10open_request_ids\x18J \x03(\tR\x0eopenRequestIds\x12S\n" +
+	"\x19inexact_retained_versions\x18K \x03(\v2\x17.twinkv.v1.VersionRangeR\x17inexactRetainedVersionsB\x18\n" +
 	"\x16_last_retained_versionB\x19\n" +
 	"\x17_last_committed_version\"\xc0\x02\n" +
 	"\x13ShardRecoveryReport\x12\x18\n" +
@@ -1489,14 +1519,15 @@ var file_api_twinkv_v1_recovery_proto_depIdxs = []int32{
 	6,  // 15: twinkv.v1.AffectedShard.retained_versions:type_name -> twinkv.v1.VersionRange
 	6,  // 16: twinkv.v1.AffectedShard.removed_versions:type_name -> twinkv.v1.VersionRange
 	6,  // 17: twinkv.v1.AffectedShard.removed_version_gaps:type_name -> twinkv.v1.VersionRange
-	7,  // 18: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
-	9,  // 19: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
-	12, // 20: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 18: twinkv.v1.AffectedShard.inexact_retained_versions:type_name -> twinkv.v1.VersionRange
+	7,  // 19: twinkv.v1.ShardRecoveryReport.shards:type_name -> twinkv.v1.AffectedShard
+	9,  // 20: twinkv.v1.ShardRecoveryReport.unproven:type_name -> twinkv.v1.UnprovenWrite
+	12, // 21: twinkv.v1.UnprovenWrite.transaction:type_name -> twinkv.v1.Transaction
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_twinkv_v1_recovery_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/cli/cmdutil"
@@ -143,7 +144,7 @@ func newPromoteCommand(globals *cmdutil.Globals) *cobra.Command {
 		if options.HoldWrites && !report.HoldWrites {
 			command.PrintErrln("Warning: writes are not held, because an earlier run chose the plan without --hold-writes.")
 		}
-		return printResultAndSteps(globals, command, report, listStepsAfterPromotion(command, report), func(t *cmdutil.Table) { fillPromotionTable(t, report) })
+		return printResultAndSteps(globals, command, markInexactShards(report), listStepsAfterPromotion(command, report), func(t *cmdutil.Table) { fillPromotionTable(t, report) })
 	}
 	return command
 }
@@ -162,7 +163,7 @@ func newReportCommand(globals *cmdutil.Globals) *cobra.Command {
 			plan.Report.MissingWrites, plan.Report.WritesHeld = current.MissingWrites, new(current.Settings.GetWritesHeld())
 			setRemovalSize(plan.Report, losses.FindPromotion(current, current.Generation).GetRemovalSize())
 		}
-		return globals.PrintResult(command, plan.Report, func(t *cmdutil.Table) {
+		return globals.PrintResult(command, markInexactShards(plan.Report), func(t *cmdutil.Table) {
 			addProgressRows(t, plan.Report)
 			fillPromotionTable(t, plan.Report)
 		})
@@ -175,6 +176,17 @@ func setRemovalSize(report *twinkvv1.PromotionReport, size *twinkvv1.RemovalSize
 	if removal := report.Removal; size != nil && len(removal.GetLargeShards()) > 0 {
 		removal.KeyCount, removal.ByteCount, removal.LargeShards = size.KeyCount, size.ByteCount, nil
 	}
+}
+
+// markInexactShards returns a copy of report whose RetainedVersions decide each write. The others become InexactRetainedVersions.
+func markInexactShards(report *twinkvv1.PromotionReport) *twinkvv1.PromotionReport {
+	marked := proto.CloneOf(report)
+	for _, shard := range marked.Shards {
+		if !shard.TransactionsSettled || shard.GetLastRetainedVersion() > shard.GetLastCommittedVersion() {
+			shard.RetainedVersions, shard.InexactRetainedVersions = nil, shard.RetainedVersions
+		}
+	}
+	return marked
 }
 
 func fillPromotionTable(t *cmdutil.Table, report *twinkvv1.PromotionReport) {

@@ -1749,8 +1749,11 @@ type ReplicaEpochs struct {
 	HasTransactions bool `protobuf:"varint,80,opt,name=has_transactions,json=hasTransactions,proto3" json:"has_transactions,omitempty"`
 	// Whether the applied state has no intent, and no later entry has a step.
 	TransactionsSettled bool `protobuf:"varint,81,opt,name=transactions_settled,json=transactionsSettled,proto3" json:"transactions_settled,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// These are the fields of twinkv.v1.AffectedShard.
+	OpenRequestsListed bool     `protobuf:"varint,82,opt,name=open_requests_listed,json=openRequestsListed,proto3" json:"open_requests_listed,omitempty"`
+	OpenRequestIds     []string `protobuf:"bytes,83,rep,name=open_request_ids,json=openRequestIds,proto3" json:"open_request_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaEpochs) Reset() {
@@ -1851,6 +1854,20 @@ func (x *ReplicaEpochs) GetTransactionsSettled() bool {
 		return x.TransactionsSettled
 	}
 	return false
+}
+
+func (x *ReplicaEpochs) GetOpenRequestsListed() bool {
+	if x != nil {
+		return x.OpenRequestsListed
+	}
+	return false
+}
+
+func (x *ReplicaEpochs) GetOpenRequestIds() []string {
+	if x != nil {
+		return x.OpenRequestIds
+	}
+	return nil
 }
 
 type NodeState struct {
@@ -2926,7 +2943,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0eempty_replicas\x18\x10 \x03(\v2\x1d.twinkv.recovery.EmptyReplicaR\remptyReplicasJ\x04\b\x04\x10\x05\"4\n" +
 	"\fEmptyReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\xe5\x02\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xc1\x03\n" +
 	"\rReplicaEpochs\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\x04R\bcomplete\x12!\n" +
@@ -2937,7 +2954,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0fhas_lease_proof\x18\x1e \x01(\bR\rhasLeaseProof\x12\x18\n" +
 	"\adamaged\x18F \x01(\bR\adamaged\x12)\n" +
 	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
-	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettledJ\x04\b\x1f\x10 \"\xbb\f\n" +
+	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettled\x120\n" +
+	"\x14open_requests_listed\x18R \x01(\bR\x12openRequestsListed\x12(\n" +
+	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xbb\f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +

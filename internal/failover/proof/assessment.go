@@ -49,7 +49,8 @@ func AssessSurvivors(
 func (a *Assessment) ComputeVerdict(successors map[uint32][]string) *twinkvv1.PromotionReport {
 	report := a.facts.computeVerdict(a.logsByShard, a.view.GetNodeName)
 	for _, shard := range report.Shards {
-		shard.TransactionsSettled = a.survey.chosen[shard.Shard].GetTransactionsSettled()
+		chosen := a.survey.chosen[shard.Shard]
+		shard.TransactionsSettled, shard.OpenRequestsListed, shard.OpenRequestIds = chosen.GetTransactionsSettled(), chosen.GetOpenRequestsListed(), chosen.GetOpenRequestIds()
 	}
 	nameMissingSuccessors(report, successors)
 	a.facts.nameUnlistedMembers(report, a.logsByShard, a.survey, a.view.GetNodeName)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/intents"
@@ -22,15 +23,23 @@ func (d *Driver) SurveyEpochs(request *failoverpb.Survey, done func(*failoverpb.
 		if snapshot := d.Epochs.GetCatalog().FindByEpoch(cmp.Or(maxEpoch, base.MaxEpoch)); !snapshot.IsZero() {
 			result.Snapshot = snapshot.String()
 		}
+		var unsettled []unsettledReplica
 		for r := range d.Host.IterateReplicas {
 			if maxEpoch == 0 && r.GetGroup().GetLastID().Index == 0 {
 				result.EmptyReplicas = append(result.EmptyReplicas, &failoverpb.EmptyReplica{Shard: uint32(r.GetShard()), Id: uint64(r.GetGroup().GetID())})
 			}
 			if maxEpoch == 0 && !r.GetGroup().IsLogOnly() {
-				result.Replicas = append(result.Replicas, d.describeEpochs(r, base.StateID(request.GetAsyncStateId())))
+				epochs, unapplied := d.describeEpochs(r, base.StateID(request.GetAsyncStateId()))
+				if result.Replicas = append(result.Replicas, epochs); !epochs.TransactionsSettled && !epochs.Damaged {
+					unsettled = append(unsettled, unsettledReplica{epochs, unapplied})
+				}
 			}
 		}
-		done(result)
+		if len(unsettled) == 0 {
+			done(result)
+			return
+		}
+		env.SubmitFunc(d.Environment, env.QueueRemoval, func() { addOpenRequests(d.Store, unsettled) }, func() { done(result) })
 	})
 }
 
@@ -45,7 +54,8 @@ func findRecoveredEpoch(state *kv.ShardState, unapplied []raft.Entry) base.Epoch
 	return epoch
 }
 
-func (d *Driver) describeEpochs(r Replica, asyncID base.StateID) *failoverpb.ReplicaEpochs {
+// describeEpochs also returns the entries after the applied state.
+func (d *Driver) describeEpochs(r Replica, asyncID base.StateID) (*failoverpb.ReplicaEpochs, []raft.Entry) {
 	state, _ := d.Store.GetShardState(r.GetShard())
 	epochs := &failoverpb.ReplicaEpochs{
 		Shard: uint32(r.GetShard()), Complete: uint64(r.GetEpochs().GetCompleteEpoch()), LastCommand: uint64(state.GetLastCommandEpoch()),
@@ -65,7 +75,7 @@ func (d *Driver) describeEpochs(r Replica, asyncID base.StateID) *failoverpb.Rep
 		}
 		epochs.Pinned = max(epochs.Pinned, uint64(kv.ComputePinnedEpoch(&entry, base.Epoch(epochs.LastCommand))))
 	}
-	return epochs
+	return epochs, unapplied
 }
 
 // ListRemovedShards returns the shards of which the store has ever removed a replica.

@@ -124,6 +124,7 @@ type Amendment struct {
 type AffectedShard struct {
 	Shard                   uint32         `json:"shard"`
 	RetainedVersions        []VersionRange `json:"retained_versions"`
+	InexactRetainedVersions []VersionRange `json:"inexact_retained_versions,omitempty"`
 	PossiblyMissingStateIDs []uint64       `json:"possibly_missing_state_ids"`
 	RemovedVersions         *VersionRange  `json:"removed_versions,omitempty"`
 	RemovedVersionGaps      []VersionRange `json:"removed_version_gaps,omitempty"`
@@ -138,7 +139,7 @@ type VersionRange struct {
 
 // RetainsVersion reports whether the report claims that the write with version was retained.
 func (s *AffectedShard) RetainsVersion(version uint64) bool {
-	return slices.ContainsFunc(s.RetainedVersions, func(r VersionRange) bool { return r.containsVersion(version) })
+	return slices.ContainsFunc(slices.Concat(s.RetainedVersions, s.InexactRetainedVersions), func(r VersionRange) bool { return r.containsVersion(version) })
 }
 
 // RemovesVersion reports whether the report claims that "dr promote --consistent" removed the write with version.

@@ -37,6 +37,7 @@ type affectedShard struct {
 	MissingMembers          []string       `json:"missing_members"`
 	LastRetainedVersion     base.Version   `json:"last_retained_version"`
 	RetainedVersions        []versionRange `json:"retained_versions"`
+	InexactRetainedVersions []versionRange `json:"inexact_retained_versions"`
 	RemovedVersions         versionRange   `json:"removed_versions"`
 	Complete                bool
 }
@@ -399,7 +400,7 @@ func (s *scenario) checkPromotion(p *promotion, o *outage, stoppedAt time.Durati
 			if e == nil || !e.isApplied() {
 				continue
 			}
-			isListed := slices.Contains(affected.PossiblyMissingStateIDs, e.stateID) && !containsVersion(e.result.Version, affected.RetainedVersions...)
+			isListed := slices.Contains(affected.PossiblyMissingStateIDs, e.stateID) && !containsVersion(e.result.Version, slices.Concat(affected.RetainedVersions, affected.InexactRetainedVersions)...)
 			if e.stateID != 0 && isListed != isLost {
 				s.Failf("I8: %s has lost=%t, but the report has %+v", e, isLost, affected)
 			}

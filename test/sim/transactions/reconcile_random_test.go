@@ -203,7 +203,9 @@ func decideSurvival(report *twinkvv1.PromotionReport, p *payment) (hasSurvived, 
 		return true, !report.LaterStatesPossiblyMissing
 	}
 	parts, isRetained, hasTail := slices.Collect(p.response.Result.Parts.IterateParts()), true, false
-	isMultiTag, absentCount := len(parts) > 0, 0
+	isMultiTag, absentCount, droppedCount := len(parts) > 0, 0, 0
+	var decoded command.Command
+	mayBeOpen := command.DecodeCommand(p.request.Command, &decoded) != nil || len(decoded.RequestID) == 0
 	if !isMultiTag {
 		parts = []command.Part{{Shard: p.request.Shard, Version: p.response.Result.Version}}
 	}
@@ -217,8 +219,15 @@ func decideSurvival(report *twinkvv1.PromotionReport, p *payment) (hasSurvived, 
 		if !isPartRetained && shard.TransactionsSettled {
 			absentCount++
 		}
+		if !isPartRetained {
+			droppedCount++
+		}
+		mayBeOpen = mayBeOpen || !shard.TransactionsSettled && (!shard.OpenRequestsListed || slices.Contains(shard.OpenRequestIds, string(decoded.RequestID)))
 		isRetained = isRetained && isPartRetained
 		hasTail = hasTail || shard.GetLastRetainedVersion() > shard.GetLastCommittedVersion()
+	}
+	if !mayBeOpen {
+		absentCount = droppedCount
 	}
 	if isMultiTag && (absentCount == len(parts) || absentCount > 0 && report.Consistent) {
 		return false, true

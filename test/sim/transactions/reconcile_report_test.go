@@ -1,10 +1,10 @@
 package transactions
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -12,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -58,8 +57,8 @@ func TestReportShowsOpenAttempt(t *testing.T) {
 	})
 }
 
-// Both shards have intents at the end of their retained logs. The report does not say that those belong to another request.
-func TestKnownIssueReportLeavesTransferBesideOpenAttemptUndecided(t *testing.T) {
+// Both shards have intents at the end of their retained logs. They belong to another request.
+func TestReportDecidesTransferBesideOpenAttempt(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		d.crashDuringTransfer(transaction.StepDecide)
 		d.promoteWithoutEvidence()
@@ -69,9 +68,14 @@ func TestKnownIssueReportLeavesTransferBesideOpenAttemptUndecided(t *testing.T) 
 			parts = append(parts, command.Part{Shard: base.ShardID(shard.Shard), Version: base.Version(shard.GetLastRetainedVersion() + 1)})
 		}
 		dropped := &command.Response{StateID: base.StateID(report.PossiblyMissingStateIds[0]), Result: command.Result{Parts: command.MakeParts(parts...)}}
-		hasSurvived, isDecided := decideSurvival(report, &payment{call: &call{response: dropped}})
-		require.False(t, isDecided && hasSurvived)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isDecided, "the report does not decide the transfer") })
+		openIDs := slices.Concat(report.Shards[0].OpenRequestIds, report.Shards[1].OpenRequestIds)
+		require.Len(t, openIDs, 1)
+		for _, requestID := range []string{"other", openIDs[0]} {
+			request := command.Request{Command: command.AppendCommand(nil, &command.Command{RequestID: []byte(requestID), Writes: []command.Write{d.makeAddition(0, 1)}})}
+			hasSurvived, isDecided := decideSurvival(report, &payment{call: &call{request: request, response: dropped}})
+			require.Equal(t, requestID == "other", isDecided)
+			require.False(t, isDecided && hasSurvived)
+		}
 	})
 }
 
