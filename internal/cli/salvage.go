@@ -79,7 +79,7 @@ func runSalvage(command *cobra.Command, globals *cmdutil.Globals, token string) 
 		if node.Role != "storage" || node.State == "removed" || node.Health != "up" {
 			continue
 		}
-		connection, err := salvage.DialNode(endpoints, node.GrpcAddress)
+		connection, err := endpoints.DialWithKeepalive(node.GrpcAddress)
 		if err != nil {
 			return fmt.Errorf("node=%s: %w", node.Name, err)
 		}

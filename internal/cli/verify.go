@@ -38,7 +38,7 @@ func newVerifyCommand(globals *cmdutil.Globals) *cobra.Command {
 			if status.ShardCount == 0 || len(status.Nodes) == 0 {
 				return fmt.Errorf("node=%s does not know the cluster's nodes and shards yet", status.Source)
 			}
-			options.Dial = endpoints.Dial
+			options.Dial = endpoints.DialWithKeepalive
 			for _, shard := range shards {
 				if shard >= uint(status.ShardCount) {
 					return cmdutil.NewUsageError("--shard=%d: must be below the shard count, %d", shard, status.ShardCount)

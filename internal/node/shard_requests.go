@@ -76,6 +76,9 @@ func (n *Node) ProposeVerification(run *verification.Run) {
 	n.partition.GetVerifications().ProposeVerification(run)
 }
 
+// IsAnyDiskTaskStalled reports whether a read or a write of the disk has exceeded its timeout.
+func (n *Node) IsAnyDiskTaskStalled() bool { return n.partition.IsAnyDiskTaskStalled() }
+
 // EndVerification stops watching. Deliver may still be called for entries that are being applied.
 func (n *Node) EndVerification(run *verification.Run) {
 	n.partition.GetVerifications().EndVerification(run)

@@ -57,6 +57,8 @@ type Process struct {
 	// DiskLatency is added to every task. Tasks of a queue in HungQueues do not complete.
 	DiskLatency time.Duration
 	HungQueues  map[env.Queue]bool
+	// RunningQueue is that of the task that runs or has run last.
+	RunningQueue env.Queue
 	// Versions stands for the binary of the next start. Zero means this one.
 	Versions version.Range
 	// HasReversedSites makes the process's cluster file list the sites in the other order.

@@ -197,6 +197,7 @@ func (r *run) startTask(queue env.Queue) {
 	}
 	r.scheduleTaskStep(queue, r.drawTaskDelay(queue), func() {
 		r.execute(func() {
+			r.process.RunningQueue = queue
 			r.Queues[queue][0].Run()
 			r.hasRun[queue] = true
 			r.process.isImageStale = r.process.isImageStale || slices.Contains(diskQueues, queue)

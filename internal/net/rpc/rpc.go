@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -23,6 +25,9 @@ const (
 	// maxResponseSize bounds a response message.
 	maxResponseSize   = 256 << 20
 	defaultHedgeDelay = 100 * time.Millisecond
+	// A call of DialWithKeepalive fails once its node has been silent for the sum of these.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 20 * time.Second
 )
 
 // Endpoints are gRPC addresses of storage nodes, with the means to connect to any node of their cluster.
@@ -94,6 +99,13 @@ func (e Endpoints) Dial(address string) (*grpc.ClientConn, error) {
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)),
 	}
 	return grpc.NewClient("passthrough:///"+address, append(options, e.DialOptions...)...)
+}
+
+// DialWithKeepalive is Dial for calls that read whole replicas, so that pings replace a deadline.
+func (e Endpoints) DialWithKeepalive(address string) (*grpc.ClientConn, error) {
+	e.DialOptions = append(slices.Clip(e.DialOptions),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}))
+	return e.Dial(address)
 }
 
 // ConnectAny returns a connection to the first endpoint that answers a health check, serving or not.

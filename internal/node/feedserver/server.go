@@ -32,7 +32,7 @@ type Host interface {
 	// IsServing reports whether the node takes part in Raft. Its settings are then those of its generation.
 	IsServing() bool
 	IsInSecondarySite() bool
-	IsDiskStalled() bool
+	IsAnyDiskTaskStalled() bool
 	// MakeResponse returns a response with the active state ID, which is valid until the next call.
 	MakeResponse(code command.Code) *command.Response
 	// FindLastIndexBelow returns an index that no entry of shard below epoch follows. It reports whether the node's replica
@@ -100,7 +100,7 @@ func (s *Server) StartRequest(w responsegate.Waiter, query *command.Query) {
 	switch request, err := feed.DecodeReadRequest(query); {
 	case err != nil || len(request.Shards) == 0:
 		w.SendResponse(s.Host.MakeResponse(command.CodeInvalid))
-	case len(s.waiting) >= maxWaitingCount || s.Host.IsDiskStalled(): // CodeOverloaded would make the client throttle its writes too.
+	case len(s.waiting) >= maxWaitingCount || s.Host.IsAnyDiskTaskStalled(): // CodeOverloaded would make the client throttle its writes too.
 		w.SendResponse(s.Host.MakeResponse(command.CodeSnapshotUnavailable))
 	default:
 		s.waiting = append(s.waiting, &read{w, request})
@@ -114,7 +114,7 @@ func (s *Server) RunTick() {
 		s.counters.Lag, s.periodLag, s.periodStart = s.periodLag, 0, now
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(r *read) bool {
-		if r.Deadline <= s.Host.GetInstant() || s.Host.IsDiskStalled() {
+		if r.Deadline <= s.Host.GetInstant() || s.Host.IsAnyDiskTaskStalled() {
 			r.SendResponse(s.Host.MakeResponse(command.CodeSnapshotUnavailable))
 		}
 		return r.Responder == nil

@@ -11,18 +11,44 @@ import (
 // applyQueues ends with the queue of large commands.
 type applyQueues []*applyQueue
 
-// IsDiskStalled reports whether the log write or an apply task that is in flight has exceeded its timeout.
+// IsDiskStalled reports whether the disk has blocked the writes or the current reads of clients for longer than their timeout.
 func (p *Partition) IsDiskStalled() bool {
 	isStalled := func(q *applyQueue) bool { return q.submittedAt != 0 && p.now.Sub(q.submittedAt) > timing.ApplyTimeout }
 	return p.log.GetWriteDuration(p.now) > timing.DiskTimeout+p.timeoutExtension ||
-		slices.ContainsFunc(p.applyQueues[:len(p.applyQueues)-1], isStalled) // A large command may take longer.
+		slices.ContainsFunc(p.applyQueues[:len(p.applyQueues)-1], isStalled) || // A large command may take longer.
+		p.reads.isStalled || p.repair.GetSuspensionDuration(p.now) > timing.ApplyTimeout
 }
 
-// DiscountPause excludes pause from the duration of the apply tasks in flight.
+// IsAnyDiskTaskStalled also covers the reads of background work, snapshots and the feed. Those change no role, because
+// any other replica can serve their clients.
+func (p *Partition) IsAnyDiskTaskStalled() bool {
+	return p.readWatchdog.IsStalled() || p.IsDiskStalled()
+}
+
+func (p *Partition) observeDiskProgress() {
+	p.applyQueues.observeProgress(p.now)
+	p.readWatchdog.RunTick(p.now, p.store.StartReadGeneration(), p.alarms)
+	p.reads.isStalled = false
+	for _, t := range p.reads.listTasks() {
+		if t.hasProgressed.Swap(false) {
+			t.progressAt = p.now
+		}
+		// A scan can compute for longer than the timeout, and a feed task can precede it in its queue.
+		isOverdue := t.submittedAt != 0 && p.now.Sub(t.progressAt) > timing.ApplyTimeout
+		p.reads.isStalled = p.reads.isStalled || isOverdue && (!t.isCostly || p.readWatchdog.IsStalled())
+	}
+}
+
+// DiscountPause excludes pause from the duration of the disk tasks in flight.
 func (p *Partition) DiscountPause(pause liveness.Pause) {
 	for _, q := range p.applyQueues {
 		q.submittedAt = pause.ShiftInstant(q.submittedAt)
 	}
+	for _, t := range p.reads.listTasks() {
+		t.progressAt = pause.ShiftInstant(t.progressAt)
+	}
+	p.readWatchdog.DiscountPause(pause)
+	p.repair.DiscountPause(pause)
 }
 
 // observeProgress restarts the timeout of each apply task that has committed a storage batch. Under overload one

@@ -95,6 +95,7 @@ type Partition struct {
 	jobs          jobdriver.Driver
 	installer     jobdriver.Installer
 	lacksJobSpace bool
+	readWatchdog  diskhealth.ReadWatchdog
 	transactions  *transactionHost
 	verifications verification.Table
 	comparisons   *logcomparison.Tracker
@@ -116,7 +117,7 @@ func (p *Partition) SetInstant(now env.Instant) { p.now = now }
 // RunTick runs the timers, once per timing.TickInterval. isFailingOver says that requests may be waiting for a
 // failed peer, and isStarved that the node is short of CPU.
 func (p *Partition) RunTick(isFailingOver, isStarved bool) {
-	p.applyQueues.observeProgress(p.now)
+	p.observeDiskProgress()
 	p.expireStripes(p.now)
 	p.measureContention()
 	p.repair.AdvanceRepairs()

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -60,6 +61,8 @@ type readQueue struct {
 	costlyPacer  *maintenance.Pacer
 	// costlyLoad has only hard limits: a backlog of costly reads delays only those of its shard.
 	costlyLoad overload.Limiter
+	// isStalled is set if a task had waited for the disk for timing.ApplyTimeout at the last tick.
+	isStalled bool
 }
 
 // readTask is the env.Task of one read worker.
@@ -70,6 +73,9 @@ type readTask struct {
 	isCostly bool
 	// submittedAt is zero while the worker is idle.
 	submittedAt env.Instant
+	// progressAt starts timing.ApplyTimeout. It advances when the worker has set hasProgressed, which follows each query.
+	progressAt    env.Instant
+	hasProgressed atomic.Bool
 	// size is that of the pages that Run has read.
 	size int
 	// mayWait says whether the current query of Run may wait for the disk.
@@ -160,7 +166,7 @@ func (p *Partition) submitReadTasks() env.Instant {
 
 func (p *Partition) submitReadTask(queue env.Queue, t *readTask) {
 	if len(t.reads) > 0 {
-		t.partition, t.submittedAt = p, p.now
+		t.partition, t.submittedAt, t.progressAt = p, p.now, p.now
 		p.environment.SubmitTask(queue, t)
 	}
 }
@@ -257,6 +263,7 @@ func (t *readTask) runQueries(reader engine.Reader) {
 
 func (t *readTask) runQuery(reader engine.Reader, read *pendingRead) {
 	page, err := t.partition.store.QueryThrough(reader, read.replica.shard, &read.query)
+	t.hasProgressed.Store(true)
 	switch {
 	case errors.Is(err, engine.ErrNotCached):
 		return

@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
@@ -15,12 +17,25 @@ import (
 
 // NeedsIdleWorkers reports whether the node must start no apply task and no read task, because kv.Store.DiscardRange
 // needs exclusive access.
-func (m *Manager) NeedsIdleWorkers() bool { return m.isDiscardDue }
+func (m *Manager) NeedsIdleWorkers() bool { return m.suspendedAt != 0 }
 
-// recheckInterval separates two reads of the unreadable ranges.
-const recheckInterval = 2 * time.Second
+// GetSuspensionDuration returns for how long NeedsIdleWorkers has held.
+func (m *Manager) GetSuspensionDuration(now env.Instant) time.Duration {
+	return now.Sub(cmp.Or(m.suspendedAt, now))
+}
 
-// updateDamagedRanges also reads them again at each recheckInterval, because a device may fail only for a time.
+// DiscountPause excludes pause from GetSuspensionDuration.
+func (m *Manager) DiscountPause(pause liveness.Pause) {
+	m.suspendedAt = pause.ShiftInstant(m.suspendedAt)
+}
+
+const (
+	// recheckInterval separates two reads of the unreadable ranges, because a device may fail only for a time.
+	recheckInterval = 2 * time.Second
+	// maxRecheckAge is the longest time from the end of such a read to the discard of its range.
+	maxRecheckAge = time.Second
+)
+
 func (m *Manager) updateDamagedRanges(damage kv.Damage) {
 	now := m.host.GetInstant()
 	if len(engine.RangeSet(damage.Ranges).SubtractRanges(m.damagedRanges)) > 0 {
@@ -34,13 +49,18 @@ func (m *Manager) updateDamagedRanges(damage kv.Damage) {
 			}
 		}
 	}
-	if len(damage.Ranges) > 0 && now >= m.recheckAt {
-		m.recheckAt = env.Never
-		env.SubmitFallible(m.environment, env.QueueHistory, func() error {
-			m.store.RecheckDamagedRanges()
-			return nil
-		}, func() { m.recheckAt = m.host.GetInstant().Add(recheckInterval) }, m.stop)
-	}
+}
+
+// submitRecheck runs beside the workers, because a bad sector can take a minute to fail.
+func (m *Manager) submitRecheck(unneeded engine.RangeSet) {
+	m.recheckAt = env.Never
+	env.SubmitFallible(m.environment, env.QueueHistory, func() error {
+		m.store.RecheckDamagedRanges()
+		return nil
+	}, func() {
+		m.recheckedRanges, m.recheckedAt = unneeded, m.environment.GetInstant()
+		m.recheckAt = m.recheckedAt.Add(recheckInterval)
+	}, m.stop)
 }
 
 // cancelPlannedLoss follows the recovery of a range, whose records a salvage or a local repair may be about to drop.
@@ -59,10 +79,20 @@ func (m *Manager) advanceRangeRepairs(ranges []engine.KeyRange) {
 	if m.isDiscarding {
 		return
 	}
-	unneeded := slices.DeleteFunc(ranges, m.requestCopies)
-	m.isDiscardDue = len(unneeded) > 0
-	if m.isDiscardDue && m.host.AreWorkersIdle() {
-		m.discardRanges(unneeded)
+	now, isRechecking := m.host.GetInstant(), m.recheckAt == env.Never
+	unneeded := engine.RangeSet(slices.DeleteFunc(ranges, m.requestCopies))
+	if len(unneeded) == 0 {
+		m.suspendedAt = 0
+	}
+	// A recheck removes the readable ranges from kv.Damage, so this intersection has failed again.
+	discardable := unneeded.SubtractRanges(unneeded.SubtractRanges(m.recheckedRanges))
+	if len(discardable) > 0 && !isRechecking && now.Sub(m.recheckedAt) <= maxRecheckAge {
+		m.suspendedAt = cmp.Or(m.suspendedAt, now)
+		if m.host.AreWorkersIdle() {
+			m.discardRanges(discardable)
+		}
+	} else if !isRechecking && (len(unneeded) > 0 || len(m.damagedRanges) > 0 && now >= m.recheckAt) {
+		m.submitRecheck(unneeded)
 	}
 }
 
@@ -93,15 +123,13 @@ func (d *Damage) hasDamagedRange() bool {
 func (m *Manager) discardRanges(ranges engine.RangeSet) {
 	m.isDiscarding = true
 	env.SubmitFallible(m.environment, env.QueueApply, func() (err error) {
-		readable := ranges.SubtractRanges(m.store.RecheckDamagedRanges())
-		ranges = ranges.SubtractRanges(readable)
 		for i := 0; i < len(ranges) && err == nil; i++ {
 			err = m.store.DiscardRange(ranges[i])
 		}
 		return err
 	}, func() {
 		m.logger.Warn("discarded unreadable key ranges", "range_count", len(ranges))
-		m.isDiscarding, m.isDiscardDue = false, false
+		m.isDiscarding, m.suspendedAt, m.recheckedRanges = false, 0, nil
 		for r := range m.host.IterateReplicas {
 			if state, _ := m.store.GetShardState(r.GetShard()); state.Fault != kv.FaultNone {
 				m.MarkDamaged(r)

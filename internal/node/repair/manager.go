@@ -49,9 +49,13 @@ type Manager struct {
 	rangesGrownAt env.Instant
 	// recheckAt is when damagedRanges are read again, or env.Never while that task runs.
 	recheckAt env.Instant
-	counts    Counts
-	// isDiscardDue is set from the time at which a range can be discarded, and isDiscarding while that task runs.
-	isDiscardDue, isDiscarding bool
+	// recheckedRanges were unneeded at the start of the last recheck, which ended at recheckedAt.
+	recheckedRanges engine.RangeSet
+	recheckedAt     env.Instant
+	counts          Counts
+	// suspendedAt is when the workers were suspended for a discard, or zero. isDiscarding is set while that task runs.
+	suspendedAt  env.Instant
+	isDiscarding bool
 }
 
 // Counts cover the life of the process.

@@ -114,7 +114,7 @@ func (s *Server) checkRead(r Replica, snapshot base.Snapshot) command.Code {
 		return command.CodeSnapshotUnavailable
 	case !isKnown:
 		return command.CodeSnapshotExpired // A replica that took part in its round may still serve it.
-	case r == nil || s.Host.IsDiskStalled() || !s.applyThroughSnapshot(r, snapshot.Epoch):
+	case r == nil || s.Host.IsAnyDiskTaskStalled() || !s.applyThroughSnapshot(r, snapshot.Epoch):
 		return command.CodeSnapshotUnavailable
 	default:
 		return command.CodeOK

@@ -37,7 +37,7 @@ type Host interface {
 	// IsServing reports whether the node takes part in Raft.
 	IsServing() bool
 	IsInSecondarySite() bool
-	IsDiskStalled() bool
+	IsAnyDiskTaskStalled() bool
 	// IsCoordinator reports whether the node leads command.CoordinatorShard.
 	IsCoordinator() bool
 	// MakeResponse returns a response with the active state ID, which is valid until the next call.
@@ -191,7 +191,7 @@ func (s *Server) StartReads() env.Instant { return s.reads.StartReads(s.Host.Get
 // RunTick fails the requests that have timed out, once per timing.TickInterval.
 func (s *Server) RunTick() {
 	now := s.Host.GetInstant()
-	s.reads.ExpireReads(now, s.Host.IsDiskStalled())
+	s.reads.ExpireReads(now, s.Host.IsAnyDiskTaskStalled())
 	s.creations = slices.DeleteFunc(s.creations, func(c creation) bool {
 		// The client retries. It then finds a new coordinator, or knows the cause when its own deadline passes.
 		if now >= min(c.Deadline, c.AcceptedAt.Add(timing.SnapshotInterval)) {

@@ -4,15 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
+
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/puvela/twinkv/internal/core/base"
-	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/node/repair"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/server/adminpb"
@@ -23,19 +20,6 @@ import (
 
 // patchPartSize is below the size limit of a request.
 const patchPartSize = 2 << 20
-
-// A call fails once its node has been silent for the sum of these.
-const (
-	keepaliveInterval = 10 * time.Second
-	keepaliveTimeout  = 20 * time.Second
-)
-
-// DialNode returns the connection of a RemoteNode. A survey reads a whole replica, so pings replace a deadline.
-func DialNode(endpoints rpc.Endpoints, address string) (*grpc.ClientConn, error) {
-	endpoints.DialOptions = append(slices.Clip(endpoints.DialOptions),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}))
-	return endpoints.Dial(address)
-}
 
 // RemoteNode is a Node that is reached through gRPC. Context applies to all calls.
 type RemoteNode struct {

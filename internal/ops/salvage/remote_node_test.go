@@ -43,7 +43,7 @@ func TestSurveyFailsOnlyOnceNodeIsSilent(t *testing.T) {
 			connection, err := listener.DialContext(ctx)
 			return cutConnection{connection, cutTime}, err
 		})
-		connection, err := DialNode(rpc.Endpoints{AllowPlaintext: true, DialOptions: []grpc.DialOption{dialInMemory}}, "node:1")
+		connection, err := rpc.Endpoints{AllowPlaintext: true, DialOptions: []grpc.DialOption{dialInMemory}}.DialWithKeepalive("node:1")
 		require.NoError(t, err)
 		defer connection.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

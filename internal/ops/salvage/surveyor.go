@@ -27,7 +27,7 @@ func NewSurveyor(ctx context.Context, endpoints rpc.Endpoints) *Surveyor {
 // SurveyReplica is SurveySource for the replica of shard on node.
 func (s *Surveyor) SurveyReplica(node *topology.Node, shard base.ShardID) (*replicamerge.Source, error) {
 	if s.connections[node.ID] == nil {
-		connection, err := DialNode(s.endpoints, node.Addresses.GRPC)
+		connection, err := s.endpoints.DialWithKeepalive(node.Addresses.GRPC)
 		if err != nil {
 			return nil, err
 		}

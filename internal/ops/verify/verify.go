@@ -157,5 +157,9 @@ func (n *storageNode) fetchChecksums(ctx context.Context, request *adminpb.Compu
 	}
 	waitForAll()
 	_ = stream.Send(&adminpb.ComputeChecksumsRequest{})
-	return stream.Recv()
+	response, err := stream.Recv()
+	if response.GetIsDiskStalled() {
+		return nil, adminpb.ErrDiskStalled
+	}
+	return response, err
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -18,6 +19,8 @@ import (
 	"github.com/puvela/twinkv/internal/server/adminpb"
 	"github.com/puvela/twinkv/internal/storage/kv"
 )
+
+const stallPollInterval = 250 * time.Millisecond
 
 // verifyService implements adminpb.VerifierServer on a storage node.
 type verifyService struct {
@@ -81,9 +84,15 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 
 	var replicaCount int
 	var startError error
-	if err := s.thread.Call(ctx,
-		func() { replicaCount, startError = s.node.StartVerification(run, shards) }); err != nil {
+	var isStalled bool
+	if err := s.thread.Call(ctx, func() {
+		if isStalled = s.node.IsAnyDiskTaskStalled(); !isStalled {
+			replicaCount, startError = s.node.StartVerification(run, shards)
+		}
+	}); err != nil {
 		return status.Error(codes.Unavailable, err.Error())
+	} else if isStalled {
+		return status.Error(codes.Unavailable, adminpb.ErrDiskStalled.Error())
 	} else if startError != nil {
 		return status.Error(codes.ResourceExhausted, startError.Error())
 	}
@@ -94,11 +103,44 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 		return err
 	}
 	s.thread.Post(func() { s.node.ProposeVerification(run) })
-	response, err := s.hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
-	if err != nil {
+	return sendChecksums(ctx, stream.Send, s.isDiskStalled, func(ctx context.Context) (*adminpb.ComputeChecksumsResponse, error) {
+		return s.hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
+	})
+}
+
+func (s *verifyService) isDiskStalled(ctx context.Context) bool {
+	isStalled, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsAnyDiskTaskStalled()) })
+	return err == nil && isStalled
+}
+
+// sendChecksums sends the result of compute, or a failure as soon as isDiskStalled holds. It always waits for compute,
+// whose reads cannot be interrupted and must not outlast the store.
+func sendChecksums(
+	ctx context.Context, send func(*adminpb.ComputeChecksumsResponse) error, isDiskStalled func(context.Context) bool,
+	compute func(context.Context) (*adminpb.ComputeChecksumsResponse, error),
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var response *adminpb.ComputeChecksumsResponse
+	var computation errgroup.Group
+	computation.Go(func() (err error) {
+		defer cancel()
+		response, err = compute(ctx)
+		return err
+	})
+	for ticks := time.Tick(stallPollInterval); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+			if isDiskStalled(ctx) {
+				cancel()
+				return cmp.Or(send(&adminpb.ComputeChecksumsResponse{IsDiskStalled: true}), computation.Wait())
+			}
+		}
+	}
+	if err := computation.Wait(); err != nil {
 		return err
 	}
-	return stream.Send(response)
+	return send(response)
 }
 
 // hashCaptures hashes up to replicaCount snapshots. After applyTimeout it waits for no further one.

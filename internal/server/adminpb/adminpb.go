@@ -4,6 +4,7 @@ package adminpb
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// MaxApplyTimeout bounds ComputeChecksumsRequest.ApplyTimeoutMs.
 	MaxApplyTimeout = time.Minute
 )
+
+// ErrDiskStalled is the cause of a refused verification, and the meaning of ComputeChecksumsResponse.IsDiskStalled.
+var ErrDiskStalled = errors.New("the node's disk has stalled")
 
 // DecodeExpiry returns the expiry of the key in x.
 func (x *Item) DecodeExpiry() command.Expiry {

@@ -85,8 +85,10 @@ func (x *ComputeChecksumsRequest) GetApplyTimeoutMs() int64 {
 }
 
 type ComputeChecksumsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checksums     []*ReplicaChecksum     `protobuf:"bytes,1,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Checksums []*ReplicaChecksum     `protobuf:"bytes,1,rep,name=checksums,proto3" json:"checksums,omitempty"`
+	// Replaces the checksums if the node's disk has stalled. The call itself ends only after its reads.
+	IsDiskStalled bool `protobuf:"varint,2,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *ComputeChecksumsResponse) GetChecksums() []*ReplicaChecksum {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *ComputeChecksumsResponse) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 // ReplicaChecksum summarizes the state of one replica at one log index.
@@ -222,9 +231,10 @@ const file_internal_server_adminpb_verify_proto_rawDesc = "" +
 	"\x17ComputeChecksumsRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12(\n" +
-	"\x10apply_timeout_ms\x18\x03 \x01(\x03R\x0eapplyTimeoutMs\"X\n" +
+	"\x10apply_timeout_ms\x18\x03 \x01(\x03R\x0eapplyTimeoutMs\"\x80\x01\n" +
 	"\x18ComputeChecksumsResponse\x12<\n" +
-	"\tchecksums\x18\x01 \x03(\v2\x1e.twinkv.verify.ReplicaChecksumR\tchecksums\"\xb0\x01\n" +
+	"\tchecksums\x18\x01 \x03(\v2\x1e.twinkv.verify.ReplicaChecksumR\tchecksums\x12&\n" +
+	"\x0fis_disk_stalled\x18\x02 \x01(\bR\risDiskStalled\"\xb0\x01\n" +
 	"\x0fReplicaChecksum\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

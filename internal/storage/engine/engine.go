@@ -117,6 +117,8 @@ type Engine interface {
 	EstimateSize(start, end []byte) int64
 	// GetUsage does no I/O.
 	GetUsage() Usage
+	// StartReadGeneration is disk.ReadMonitor.StartGeneration for the files of the engine.
+	StartReadGeneration() bool
 	// Flush makes every batch that was committed before the call durable.
 	Flush() error
 	// TakeDamage does no I/O. It returns each of Damage.Keys and Damage.RecoveredRanges once, and Damage.Ranges until

@@ -94,6 +94,7 @@ type fileSet struct {
 	damagedCount atomic.Int32
 	// obsoleteCount is the length of obsolete.
 	obsoleteCount atomic.Int32
+	reads         disk.ReadMonitor
 
 	mutex sync.Mutex // Guards the fields below.
 	open  map[*storedFile]struct{}
@@ -124,7 +125,7 @@ func (s *fileSet) addFile(info fileInfo, handle disk.File, openErr error) (*stor
 		return nil, openErr
 	}
 	handle.DisableReadahead()
-	file := &storedFile{fileType: info.fileType, number: info.number, name: info.getName(), handle: handle, owner: s}
+	file := &storedFile{fileType: info.fileType, number: info.number, name: info.getName(), handle: s.reads.MonitorFile(handle), owner: s}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.open[file] = struct{}{}

@@ -134,6 +134,8 @@ func (d *database) addDamagedKeys(keys [][]byte) {
 	d.damagedKeys = append(d.damagedKeys, keys...)
 }
 
+func (d *database) StartReadGeneration() bool { return d.files.reads.StartGeneration() }
+
 func (d *database) TakeDamage() (damage Damage) {
 	if damage.FileCount = int(d.files.damagedCount.Load()); damage.FileCount == 0 {
 		return damage

@@ -22,6 +22,9 @@ type damage struct {
 	// rewritten has the keys in ranges that were changed since. A get finds their newer records.
 	rewritten   engine.RangeSet
 	isScrubbing bool
+	// hasPendingRead stands for a read that stays in flight. onRecheck may be nil.
+	hasPendingRead bool
+	onRecheck      func()
 }
 
 func (d *damage) failsGet(key []byte) bool {
@@ -138,7 +141,14 @@ func (e *damagedEngine) TakeDamage() engine.Damage {
 	return found
 }
 
+func (e *damagedEngine) StartReadGeneration() bool {
+	return !e.damage.hasPendingRead && e.Engine.StartReadGeneration()
+}
+
 func (e *damagedEngine) RecheckDamagedRanges() engine.RangeSet {
+	if e.damage.onRecheck != nil && len(e.damage.ranges) > 0 {
+		e.damage.onRecheck()
+	}
 	return e.Engine.RecheckDamagedRanges().AddRanges(e.damage.ranges...)
 }
 

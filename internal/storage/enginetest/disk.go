@@ -165,3 +165,9 @@ func (d *Disk) flushEngine() {
 		_ = d.running.Flush()
 	}
 }
+
+// SetPendingRead says whether the engine has a read that does not complete.
+func (d *Disk) SetPendingRead(isPending bool) { d.damage.hasPendingRead = isPending }
+
+// SetRecheckHook makes the engine call hook whenever it reads the ranges of DamageRange again.
+func (d *Disk) SetRecheckHook(hook func()) { d.damage.onRecheck = hook }

@@ -9,6 +9,9 @@ import (
 // GetUsage does no I/O, and is safe on any goroutine.
 func (s *Store) GetUsage() engine.Usage { return s.engine.GetUsage() }
 
+// StartReadGeneration is that method of engine.Engine.
+func (s *Store) StartReadGeneration() bool { return s.engine.StartReadGeneration() }
+
 // IsBufferFull reports that every Batch.Commit will soon have to wait for a flush. It never blocks.
 func (s *Store) IsBufferFull() bool { return s.engine.IsBufferFull() }
 

@@ -5,15 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -318,26 +315,4 @@ func TestVerdictNamesEveryStateOfDamagedShard(t *testing.T) {
 			})
 		})
 	}
-}
-
-// Each get worker of the leader waits for a slow sector. Partition.IsDiskStalled watches only the log and the apply tasks.
-func TestKnownIssueSlowSectorStopsAllGetsOfNode(t *testing.T) {
-	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		c.RunOperations(time.Second, c.NewPut(0, 0), c.NewPut(0, 1))
-		leader := c.FindLeader(0)
-		for index := range env.Queue(env.GetQueueCount) {
-			leader.HungQueues[env.QueueGet+index] = true
-		}
-		for range 20 {
-			c.SubmitAttempt(c.FindLeader(0), c.NewGet(0, 0))
-			c.RunFor(time.Second)
-		}
-		require.Equal(t, command.CodeOK, simtest.RunAttempt(c, c.NewPut(0, 1)))
-		code := simtest.RunAttempt(c, c.NewGet(0, 1))
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
-		clear(leader.HungQueues)
-		c.RunOperations(time.Second, c.NewGet(0, 1))
-	})
 }
