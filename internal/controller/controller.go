@@ -133,6 +133,7 @@ func (c *Controller) receivePayload(header *wire.Header, payload []byte) error {
 	}
 	if !c.replica.IsForeign(header) {
 		c.exchangeRevokedNames(header, &envelope)
+		c.recovery.observeBinary(header, &envelope)
 	}
 	if len(envelope.RevokedNames) > 0 {
 		return nil

@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"cmp"
-
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
@@ -46,7 +44,7 @@ func (c *Controller) needsFinalization() bool {
 // stop but a member still runs an earlier binary, because the finalization would stop all such members.
 func (c *Controller) checkSenderBinary(header *wire.Header, envelope *controlpb.Envelope) bool {
 	supported := c.drift.GetSupportedVersions()
-	configuration := cmp.Or(envelope.Peer.GetConfiguration(), envelope.Report.GetConfiguration())
+	configuration := envelope.FindConfiguration()
 	if !c.needsFinalization() || configuration == nil || configuration.MaxClusterVersion >= uint32(supported.Max) {
 		return true
 	}

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,7 +19,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 )
 
@@ -33,6 +35,8 @@ type groupRecovery struct {
 	round   *statequery.Round
 	// queriedAt has the last query to each process.
 	queriedAt map[base.NodeID]env.Instant
+	// earlierBinaries has the running processes that do not support reconstruction.MinVersion.
+	earlierBinaries map[base.NodeID]bool
 }
 
 // receiveRecoveryRequest handles a twinkvv1.RecoverControllersRequest in a controller that does not lead. The node repeats
@@ -48,13 +52,10 @@ func (c *Controller) receiveRecoveryRequest(header *wire.Header, message *contro
 	recovery := &groupRecovery{
 		environment: c.environment, replica: c.replica, self: c.options.Self, caller: *header, request: message,
 		round: statequery.NewRound(c.environment, header.ClusterID, header.Generation), queriedAt: map[base.NodeID]env.Instant{},
+		earlierBinaries: map[base.NodeID]bool{},
 	}
 	if request.ClusterName != c.options.ClusterName {
 		recovery.sendRefusal(status.Errorf(codes.InvalidArgument, "cluster name=%.64q: this cluster is %q", request.ClusterName, c.options.ClusterName))
-		return nil
-	}
-	if err := version.CheckFinalized("a recovery of the controllers", header.Version); err != nil {
-		recovery.sendRefusal(status.Error(codes.FailedPrecondition, err.Error()))
 		return nil
 	}
 	if answer := c.makeAnswer(header, recovery.round.MakeQuery(true).Query); answer != nil {
@@ -64,6 +65,28 @@ func (c *Controller) receiveRecoveryRequest(header *wire.Header, message *contro
 	c.options.Logger.Warn("collecting the control state for a new group", "actor", message.Actor)
 	c.recovery = recovery
 	return nil
+}
+
+// observeBinary takes any envelope. g may be nil.
+func (g *groupRecovery) observeBinary(header *wire.Header, envelope *controlpb.Envelope) {
+	if configuration := envelope.FindConfiguration(); g != nil && configuration != nil {
+		g.earlierBinaries[header.From.GetNode()] = configuration.MaxClusterVersion < uint32(reconstruction.MinVersion)
+	}
+}
+
+// checkBinaries refuses to raise the cluster version while that would stop a running member.
+func (g *groupRecovery) checkBinaries(nodes []topology.Node) error {
+	var names []string
+	for _, node := range nodes {
+		if g.earlierBinaries[node.ID] && node.State != topology.NodeRemoved {
+			names = append(names, node.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a recovery of the controllers raises the cluster version to %d, which the binary of %s does not support; "+
+		"upgrade or stop them", reconstruction.MinVersion, strings.Join(names, ", "))
 }
 
 // receiveQueryFrame handles an envelope with a query or an answer.
@@ -122,7 +145,7 @@ func (g *groupRecovery) advance(now env.Instant, fileNodes []topology.Node, chec
 		}
 		return false
 	}
-	if err == nil {
+	if err = cmp.Or(g.checkBinaries(nodes), err); err == nil {
 		err = g.createGroup(sources, checkMembership)
 	}
 	if err != nil && !errors.Is(err, reconstruction.ErrHasLeader) {

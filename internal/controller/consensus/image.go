@@ -33,10 +33,19 @@ func (r *Replica) isImageDue(other *peer) bool {
 	case other.imageSentAt != 0 && r.now.Sub(other.imageSentAt) < timing.ControllerImageInterval:
 		return false
 	case r.isInGroup(other):
-		return r.leadership != nil && other.last.NeedsImage
+		return r.leadership != nil && (other.last.NeedsImage || replacesStore(r.findAdmittedID(other), other.header.From))
 	default:
-		return findReplicaID(r.state, r.group.GetAppliedMeta().Config, other.node.ID, other.last.DiskId) != 0
+		return r.findAdmittedID(other) != 0
 	}
+}
+
+func (r *Replica) findAdmittedID(other *peer) base.ReplicaID {
+	return findReplicaID(r.state, r.group.GetAppliedMeta().Config, other.node.ID, other.last.DiskId)
+}
+
+// replacesStore reports whether the group has admitted the disk of store again, as id. That follows a run on another disk.
+func replacesStore(id base.ReplicaID, store base.StoreID) bool {
+	return id.GetStore().GetStoreSerial() > store.GetStoreSerial()
 }
 
 // findReplicaID returns the member that state binds to the disk of a controller, or zero.
@@ -57,12 +66,20 @@ func (r *Replica) receiveImage(sender *peer) error {
 	if err != nil {
 		return err
 	}
+	id := findReplicaID(state, meta.Config, r.options.Self.ID, r.storage.diskID)
+	joinGroup := func() {
+		r.logger.Info("joined the controller group", "generation", state.Topology.Generation, "replica", id)
+		r.startGroup(id, state, raft.InitialState{Applied: meta, Previous: meta.EntryID})
+	}
 	if !r.isInGroup(sender) {
-		id := findReplicaID(state, meta.Config, r.options.Self.ID, r.storage.diskID)
 		if id != 0 && r.mayJoin(sender) {
-			r.logger.Info("joined the controller group", "generation", state.Topology.Generation, "replica", id)
-			r.startGroup(id, state, raft.InitialState{Applied: meta, Previous: meta.EntryID})
+			joinGroup()
 		}
+		return nil
+	}
+	if !r.isSuperseded && replacesStore(id, r.group.GetID().GetStore()) {
+		r.isVerified = false // An outdated configuration has selected the witnesses.
+		joinGroup()
 		return nil
 	}
 	if !r.isVerified || r.isSuperseded || !r.needsImage || r.leadership != nil {

@@ -35,9 +35,10 @@ type PeerView struct {
 	IsParticipating bool
 }
 
-// IsCurrent reports whether the peer takes part in the group with the disk that state has last admitted.
+// IsCurrent reports whether the peer takes part in the group with the disk and the store that state has last admitted.
 func (v PeerView) IsCurrent(state *metadata.State) bool {
-	return v.IsParticipating && v.Message.DiskId == state.FindRecord(v.Node.ID).GetDiskId()
+	return v.IsParticipating && v.Message.DiskId == state.FindRecord(v.Node.ID).GetDiskId() &&
+		v.Header.From == state.Topology.FindNode(v.Node.ID).GetStore()
 }
 
 // ListPeers describes the other controllers of the cluster file and of the applied state.

@@ -1,6 +1,8 @@
 package controlpb
 
 import (
+	"cmp"
+
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/drift"
 )
@@ -13,4 +15,9 @@ func EncodeConfiguration(monitor *drift.Monitor, current *topology.Topology) *Pr
 		encoded.Relocation = EncodeSpec(relocated)
 	}
 	return encoded
+}
+
+// FindConfiguration returns that of the sender of a report or of a controller's message, and otherwise nil.
+func (e *Envelope) FindConfiguration() *ProcessConfiguration {
+	return cmp.Or(e.Peer.GetConfiguration(), e.Report.GetConfiguration())
 }

@@ -11,5 +11,7 @@
 //   - It keeps the admission of each running process, so writes continue. It keeps no evidence of a detachment.
 //   - It keeps the ledger of missing writes, the table of stores and the recovery numbers of the shards.
 //
+// Below MinVersion, it needs a controller that has all that the storage nodes show, and raises the cluster version.
+//
 // A change of the settings or the nodes is lost if no process that answers has received it.
 package reconstruction

@@ -31,6 +31,8 @@ type Sources struct {
 	settings    *controlpb.MembershipRecord
 	// survivor is the newest state of a controller, or nil.
 	survivor *controlpb.ClusterState
+	// isVersionRaised is set if controlCopy comes from raiseVersion.
+	isVersionRaised bool
 }
 
 // findNewest returns the details with the highest version, or nil if all have version zero.
@@ -54,14 +56,25 @@ func SelectSources(round *statequery.Round) (*Sources, error) {
 	}
 	table := findNewest(round, func(d *controlpb.StateDetails) uint64 { return d.GetMembership().GetTopology().GetVersion() })
 	layouts := findNewest(round, (*controlpb.StateDetails).GetLayoutsVersion)
-	if s.controlCopy.GetRoles() == nil || s.settings == nil || table == nil || layouts == nil {
+	if s.settings == nil || table == nil || layouts == nil {
 		return nil, errNoCopy
 	}
 	var tableError, layoutsError error
 	s.Topology, _, tableError = table.Membership.Topology.ApplyTo(&topology.Topology{ClusterID: round.ClusterID, Generation: round.Generation})
 	s.Topology.Layouts, layoutsError = layouts.Membership.GetTopology().GetLayouts().ApplyTo(nil)
+	if err := errors.Join(tableError, layoutsError); err != nil {
+		return nil, err
+	}
+	if s.Topology.ClusterVersion < MinVersion {
+		if err := s.raiseVersion(); err != nil {
+			return nil, err
+		}
+	}
+	if s.controlCopy.GetRoles() == nil {
+		return nil, errNoCopy
+	}
 	s.Topology.PrimarySite = controlpb.DecodeSite(s.controlCopy.Roles.PrimarySite) // The node sets belong to it.
-	return s, errors.Join(tableError, layoutsError)
+	return s, nil
 }
 
 // CollectRevokedNames returns those of all answers.

@@ -50,6 +50,9 @@ func (s *Sources) describeRecovery() string {
 	if s.survivor == nil {
 		detail = "recovered the controllers from the storage nodes, without the earlier history"
 	}
+	if s.isVersionRaised {
+		detail += fmt.Sprintf(", and raised the cluster version to %d", MinVersion)
+	}
 	if names := s.ListSilentNodes(); len(names) > 0 {
 		detail += fmt.Sprintf("; %s did not answer, so check the last changes of the settings and the nodes", strings.Join(names, ", "))
 	}
@@ -63,7 +66,7 @@ func (s *Sources) buildMode() *controlpb.ModeState {
 		state.ActiveID, state.IsBarrierPending = highest, false
 	}
 	mayKnowLaterState := func(id base.NodeID) bool { return !s.hasAnswered(id) || !s.round.FindAnswer(id).DiskIntact }
-	if len(s.listStorageNodes(mayKnowLaterState)) > 0 {
+	if len(s.listStorageNodes(mayKnowLaterState)) > 0 || s.isVersionRaised { // The survivor can lack the last change of the mode state.
 		state.RequiredAsyncID = state.ActiveID.GetNextAsync()
 	}
 	return metadata.EncodeMode(&state)

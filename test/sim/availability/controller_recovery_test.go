@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
@@ -109,6 +110,77 @@ func TestControllersAreRecoveredWhileWritesContinue(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runUpgradeTest starts script once every process has the new binary, before the finalization.
+func runUpgradeTest(t *testing.T, earlier version.Version, script func(c *sim.Cluster, east []*sim.Process)) {
+	t.Parallel()
+	options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 4, Versions: version.Range{Min: version.V4, Max: earlier}}
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		simtest.RunPuts(c, 1)
+		for _, p := range slices.Concat(c.GetNodes(), c.GetControllers()) {
+			restartWithVersions(c, p, version.Range{})
+		}
+		script(c, simtest.ListSiteControllers(c, simtest.East))
+	})
+}
+
+func restartWithVersions(c *sim.Cluster, p *sim.Process, versions version.Range) {
+	p.Kill()
+	p.Versions = versions
+	p.Start()
+	c.RunFor(3 * time.Second)
+	c.WaitUntilSettled()
+}
+
+func TestControllersAreRecoveredBeforeFinalization(t *testing.T) {
+	for _, earlier := range []version.Version{version.V4, version.V5} {
+		for _, lostCount := range []int{2, 3} {
+			t.Run(fmt.Sprintf("version=%d,lost_count=%d", earlier, lostCount), func(t *testing.T) {
+				runUpgradeTest(t, earlier, func(c *sim.Cluster, east []*sim.Process) {
+					wipeControllers(c, east[:lostCount]...)
+					requireRecovery(t, c, simtest.East)
+					require.EqualValues(t, version.V5, fetchStatus(c).ClusterVersion)
+					heal := simtest.CutLinkUntilAsync(c)
+					simtest.RunPuts(c, 1)
+					heal()
+					c.Converge()
+					c.RunAdmin(&twinkvv1.FinalizeUpgradeRequest{})
+					report, lostWrites := c.Promote(c.DestroySite(simtest.East))
+					simtest.RequireVerdict(t, report)
+					require.Empty(t, lostWrites)
+				})
+			})
+		}
+	}
+}
+
+func TestControllerRecoveryAtVersion4NamesWhatItNeeds(t *testing.T) {
+	runUpgradeTest(t, version.V4, func(c *sim.Cluster, east []*sim.Process) {
+		earlierNode, west := c.GetSiteNodes(simtest.West)[0], simtest.ListSiteControllers(c, simtest.West)
+		restartWithVersions(c, earlierNode, version.Range{Min: version.V4, Max: version.V4})
+		west[0].Kill()
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{AsyncAfterMs: 3500}})
+		c.RunFor(time.Second)
+		wipeControllers(c, east...)
+		_, err := recoverControllers(c, simtest.East)
+		require.ErrorContains(t, err, "the binary of "+earlierNode.Spec.Name)
+		earlierNode.Kill()
+		earlierNode.Versions = version.Range{}
+		west[1].Pause()
+		west[2].Pause()
+		west[0].Start()
+		c.RunFor(3 * time.Second)
+		_, err = recoverControllers(c, simtest.East)
+		require.ErrorContains(t, err, "no controller that answers has the current one")
+		west[1].Resume()
+		west[2].Resume()
+		requireRecovery(t, c, simtest.East)
+		require.EqualValues(t, 3500, fetchStatus(c).Settings.AsyncAfterMs)
+		earlierNode.Start()
+		c.Converge()
+	})
 }
 
 func TestControllersAreRecoveredBehindCutLink(t *testing.T) {

@@ -5,11 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -109,8 +107,8 @@ func TestRestartedNodesExposeRolledBackControllers(t *testing.T) {
 	})
 }
 
-// The leader admits the mounted disk under a new replica ID. That disk has the group's ID, so it gets no image with the new one.
-func TestKnownIssueRemountedControllerNeverVotesAgain(t *testing.T) {
+// The leader admits the mounted disk under a new replica ID, although that disk already has the group's ID.
+func TestRemountedControllerVotesAgain(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -125,9 +123,10 @@ func TestKnownIssueRemountedControllerNeverVotesAgain(t *testing.T) {
 		mount := follower.UnmountDisk()
 		require.Equal(t, "voter", startAndGetRole())
 		mount()
-		role := startAndGetRole()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "voter", role) })
-		follower.WipeDisk()
 		require.Equal(t, "voter", startAndGetRole())
+		follower.Kill()
+		require.Equal(t, "voter", startAndGetRole())
+		c.GetControllerLeader().Kill()
+		simtest.CutLinkUntilAsync(c)()
 	})
 }
