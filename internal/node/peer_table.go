@@ -22,6 +22,8 @@ import (
 // peer is another storage node.
 type peer struct {
 	liveness.Peer
+	// isDataPathBlocked is the result of that method of the detector at the last updateHealth.
+	isDataPathBlocked bool
 	// savedWitness is the last Witness that was added to a log batch.
 	savedWitness base.Witness
 	attachment   attachment
@@ -88,6 +90,7 @@ func (t *peerTable) publishPeer(p *peer) {
 		SyncLatency:        p.GetSyncLatency(),
 		DeliveredAt:        p.GetDeliveredInstant(),
 		HasMTUFault:        p.HasMTUFault(),
+		IsDataPathBlocked:  p.isDataPathBlocked,
 		SteadyPeers:        p.GetSteadyPeers(),
 		Storage:            p.storage,
 		TopologyVersion:    p.topologyVersion,
@@ -141,6 +144,7 @@ func (t *peerTable) updatePeers(now env.Instant) {
 func (t *peerTable) updateHealth(now env.Instant, p *peer) {
 	p.AcknowledgedAt = t.partition.GetAcknowledgedInstant(p.ID)
 	changed := t.detector.UpdateHealth(now, &p.Peer)
+	p.isDataPathBlocked = t.detector.IsDataPathBlocked(now, &p.Peer)
 	if changed&(membership.Reachable|membership.Degraded) != 0 && p.IsNeighbor {
 		health := p.GetHealth()
 		t.logger.Info("changed a peer's health", "peer", p.Witness.Store.String(),

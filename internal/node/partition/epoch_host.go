@@ -164,7 +164,7 @@ func (h epochHost) ListRelayTargets() (nodes []base.NodeID) {
 // IsNodeReachable implements epoch.Host.
 func (h epochHost) IsNodeReachable(id base.NodeID) bool {
 	remote := h.findPeer(id)
-	return remote != nil && h.isReachable(remote.Store)
+	return remote != nil && h.isReachable(remote.Store) && !remote.IsDataPathBlocked
 }
 
 // SendMessage implements epoch.Host.

@@ -35,6 +35,8 @@ type PeerState struct {
 	DeliveredAt env.Instant
 	// HasMTUFault is set while large packets to or from the peer are lost.
 	HasMTUFault bool
+	// IsDataPathBlocked is set while a peer of this site answers heartbeats, but no shard message.
+	IsDataPathBlocked bool
 	// SteadyPeers are the nodes that the peer is in contact with. Those of its own site may be absent before version.V6.
 	SteadyPeers []base.NodeID
 	Storage     diskhealth.Report

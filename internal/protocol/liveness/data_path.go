@@ -197,6 +197,15 @@ func (d *Detector) countSilentPaths(now env.Instant, timeout time.Duration, incl
 	return count
 }
 
+// IsDataPathBlocked reports whether p is in this site and answers heartbeats, but no frame passes on the connection of the
+// Raft messages, as with a wrong MTU. This node probes only its neighbors, so it relies on the report of any other peer.
+func (d *Detector) IsDataPathBlocked(now env.Instant, p *Peer) bool {
+	if !p.isProbed() {
+		return p.Site == d.site && p.slowProbeReport.IsLive(now, timing.FailoverInterval)
+	}
+	return p.Site == d.site && p.dataPath.getSilence(now) > timing.DegradedAfter+d.getExtension(p)
+}
+
 // isOnlyLatePeer reports whether no other peer in the site of p had a late probe within timing.SlownessWindow.
 func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
 	return !slices.ContainsFunc(d.peers, func(other *Peer) bool {

@@ -1,16 +1,17 @@
 package transactions
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
+	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -265,17 +266,29 @@ func TestThirdNodeRelaysBetweenLeaders(t *testing.T) {
 	})
 }
 
-// A wrong MTU passes only heartbeats. Each leader commits with its other voters, and sends its steps directly to the other.
-func TestKnownIssueWrongMTUBetweenLeadersFailsTransactions(t *testing.T) {
-	runScheduleWithOptions(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 6}, func(f *fixture) {
-		leaders := []*sim.Process{f.FindLeader(f.home), f.FindLeader(f.other)}
-		f.Network.Filter = func(frame *sim.Frame) bool {
-			return frame.IsLivenessCheck() || !slices.Contains(leaders, frame.From) || !slices.Contains(leaders, frame.To)
-		}
-		f.RunFor(10 * time.Second)
-		f.requireApplied(f.startWrite(f.makeAddition(f.home, 1)))
-		f.requireApplied(f.startWrite(f.makeAddition(f.other, 1)))
-		code := f.waitForResponse(f.startTransfer(f.home, f.other, 1)).Code
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code) })
-	})
+// A wrong MTU passes only small frames, and a lost one blocks its connection. Each leader commits with its other voters.
+func TestWrongMTUBetweenLeadersIsRelayed(t *testing.T) {
+	for _, nodeCount := range []int{3, 6} {
+		t.Run(fmt.Sprintf("node_count=%d", nodeCount), func(t *testing.T) {
+			runScheduleWithOptions(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: nodeCount, ShardCount: 2 * nodeCount}, func(f *fixture) {
+				coordinator := f.FindLeader(0)
+				for other := range base.ShardID(f.Options.ShardCount) {
+					leaders := []*sim.Process{coordinator, f.FindLeader(other)}
+					if leaders[1] == coordinator {
+						continue
+					}
+					f.requireApplied(f.startTransfer(0, other, 1))
+					f.Network.Filter = func(frame *sim.Frame) bool {
+						return frame.Header.Kind == wire.KindHeartbeat || !slices.Contains(leaders, frame.From) || !slices.Contains(leaders, frame.To)
+					}
+					f.RunFor(10 * time.Second)
+					f.requireApplied(f.startTransfer(0, other, 1))
+					f.requireApplied(f.startTransfer(other, 0, 1))
+					f.CreateSnapshot(3 * time.Second)
+					f.Network.Filter = nil
+					f.WaitUntilSettled()
+				}
+			})
+		})
+	}
 }
