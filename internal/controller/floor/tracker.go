@@ -31,7 +31,8 @@ type Tracker struct {
 	// majorityUpAt is since when a majority of the secondary nodes has been up, or zero.
 	majorityUpAt env.Instant
 	// stalls has the secondary nodes whose complete snapshot is older than snapshot.
-	stalls map[base.NodeID]snapshotStall
+	stalls      map[base.NodeID]snapshotStall
+	assignments assignmentHistory
 	// validUntil limits how often all layouts are examined.
 	validUntil env.Instant
 }
@@ -67,6 +68,7 @@ func (t *Tracker) parseSnapshot(token string) base.Snapshot {
 // refresh evaluates the reports, at most once per timing.HeartbeatInterval.
 func (t *Tracker) refresh() {
 	current := t.state.Topology
+	t.assignments.observeTopology(current)
 	if t.sessions.GetNow() < t.validUntil {
 		return
 	}
@@ -80,9 +82,11 @@ func (t *Tracker) refresh() {
 		if node.Site == current.PrimarySite {
 			continue
 		}
-		// A report says nothing about a shard that a later topology has assigned to its node.
-		if reported := load.GetSnapshotTopologyVersion(); reported == current.Version {
-			progress[node.ID] = epoch.Progress{Snapshot: t.parseSnapshot(load.GetCompleteSnapshot()), Missing: load.GetIncompleteShards()}
+		if reported := load.GetSnapshotTopologyVersion(); t.assignments.hasChangesSince(reported) {
+			progress[node.ID] = epoch.Progress{
+				Snapshot: t.parseSnapshot(load.GetCompleteSnapshot()),
+				Missing:  t.assignments.addLaterShards(load.GetIncompleteShards(), node.ID, reported),
+			}
 		} else if reported != 0 && t.sessions.IsUp(s) {
 			isAwaitingReport = true
 		}

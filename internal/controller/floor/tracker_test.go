@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
@@ -15,7 +14,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -49,30 +47,51 @@ func TestFloorNeedsPrimaryNodesThatMissedEndOfSwitchover(t *testing.T) {
 	require.True(t, tracker.intersectsEveryPromotion(isSecondary))
 }
 
+func reportSnapshot(t *testing.T, tracker *Tracker, completeEpoch base.Epoch, topologyVersion uint64) {
+	current := tracker.state.Topology
+	tracker.sessions.SetNow(tracker.sessions.GetNow().Add(time.Second))
+	token := base.Snapshot{Cluster: current.ClusterID, Generation: current.Generation, Epoch: completeEpoch}.String()
+	for _, s := range tracker.sessions.IterateStorageNodes {
+		report := &controlpb.Report{Load: &controlpb.Load{CompleteSnapshot: token, SnapshotTopologyVersion: topologyVersion}}
+		tracker.sessions.RecordReport(s, &wire.Header{}, report)
+		s.IsAdmitted = true
+		require.True(t, tracker.sessions.IsUp(s))
+	}
+}
+
 // A drain, a repair or a rebalance changes the topology up to four times a second, so the reports are rarely all current.
 // Requests that require both sites wait for this snapshot outside sync.
-func TestKnownIssueMoveInPrimarySiteStopsSecondarySnapshot(t *testing.T) {
+func TestSecondarySnapshotAdvancesDuringMoves(t *testing.T) {
 	tracker := newTestTracker(t)
 	current := tracker.state.Topology
-	reportSnapshot := func(completeEpoch base.Epoch, topologyVersion uint64) {
-		tracker.sessions.SetNow(tracker.sessions.GetNow().Add(time.Second))
-		token := base.Snapshot{Cluster: current.ClusterID, Generation: current.Generation, Epoch: completeEpoch}.String()
-		for _, s := range tracker.sessions.IterateStorageNodes {
-			report := &controlpb.Report{Load: &controlpb.Load{CompleteSnapshot: token, SnapshotTopologyVersion: topologyVersion}}
-			tracker.sessions.RecordReport(s, &wire.Header{}, report)
-			s.IsAdmitted = true
-			require.True(t, tracker.sessions.IsUp(s))
-		}
-	}
-	reportSnapshot(1, current.Version)
+	reportSnapshot(t, tracker, 1, current.Version)
 	require.EqualValues(t, 1, tracker.GetSnapshot().Epoch)
 	for completeEpoch := base.Epoch(2); completeEpoch <= 20; completeEpoch++ {
-		reportSnapshot(completeEpoch, current.Version)
+		reportSnapshot(t, tracker, completeEpoch, current.Version)
 		layout := &current.Layouts[0]
 		layout[topology.SlotLeader], layout[topology.SlotPrimaryVoter] = layout[topology.SlotPrimaryVoter], layout[topology.SlotLeader]
 		current.Version++
 		tracker.refresh()
 	}
-	snapshot := tracker.GetSnapshot()
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, snapshot.Epoch, base.Epoch(1), "the snapshot after 19 s") })
+	require.EqualValues(t, 20, tracker.GetSnapshot().Epoch)
+}
+
+func TestEarlierReportProvesNothingOfLaterAssignment(t *testing.T) {
+	for _, observesEachVersion := range []bool{true, false} {
+		tracker := newTestTracker(t)
+		current := tracker.state.Topology
+		reportedVersion, original := current.Version, current.Layouts[0]
+		reportSnapshot(t, tracker, 1, reportedVersion)
+		require.EqualValues(t, 1, tracker.GetSnapshot().Epoch)
+		for _, layout := range []topology.Layout{{original[0], original[1]}, original} {
+			current.Layouts[0] = layout
+			if current.Version++; observesEachVersion {
+				tracker.refresh()
+			}
+		}
+		reportSnapshot(t, tracker, 2, reportedVersion)
+		require.Less(t, tracker.GetSnapshot().Epoch, base.Epoch(2))
+		reportSnapshot(t, tracker, 2, current.Version)
+		require.EqualValues(t, 2, tracker.GetSnapshot().Epoch)
+	}
 }
