@@ -19,6 +19,8 @@
 //   - A node's replicas take at most half of its space above disk-low, or 1.1 times its site's average fraction if that is
 //     more.
 //
+// If the racks forbid every direct move to a node below its share, replicas move in a chain through other nodes.
+//
 // Replicas move without leaving sync: a shard's leader adds the new replica, waits for it to catch up, and only then drops
 // the old one. An unreachable replica stays a member until another one in its site is current and the shard has two current
 // copies, or until its node is removed or gets a new disk. A node receives at most 32 replicas at a time. While the cluster

@@ -68,6 +68,16 @@ func (n *plannedNode) hasCapacity() bool {
 	return n.replicaCount+n.outgoingCount-n.CurrentCount < MaxIncomingCount
 }
 
+func (n *plannedNode) acceptsRebalancing() bool {
+	return !n.IsSlow && n.isBelow(n.getReplicaLimit()/fillTolerance)
+}
+
+// isUnevenPair reports whether source is above its share and target below, and either is off by more than 2%.
+func isUnevenPair(source, target *plannedNode) bool {
+	excess, deficit := source.getExcess(), -target.getExcess()
+	return excess > 0 && deficit > 0 && (excess > max(2, source.share/50) || deficit > max(2, target.share/50))
+}
+
 type planner struct {
 	layouts     []topology.Layout
 	primarySite base.SiteID
@@ -109,6 +119,9 @@ func PlanMoves(layouts []topology.Layout, nodes []Node, primarySite base.SiteID,
 	p.visitSlots(p.repairSlot)
 	if balance && p.plan.RepairCount == 0 {
 		p.visitSlots(p.makeBalancer())
+		if !p.plan.IsBalancing {
+			p.balanceThroughChains()
+		}
 		if !p.plan.IsBalancing {
 			p.balanceLeaders()
 		}
@@ -267,12 +280,10 @@ func (p *planner) makeBalancer() func(base.ShardID, int, *plannedNode, *plannedN
 		}
 		mayShareRack := sharesRack || float64(holder.replicaCount) > max(holder.quota, holder.getReplicaLimit())
 		target, exists := p.findTarget(site, func(node *plannedNode) bool {
-			if node.IsSlow || node == mate || !node.isBelow(node.getReplicaLimit()/fillTolerance) {
+			if node == mate || !node.acceptsRebalancing() {
 				return false
 			}
-			deficit := -node.getExcess()
-			isUneven := excess > max(2, holder.share/50) || deficit > max(2, node.share/50)
-			improves := excess > 0 && deficit > 0 && deficit >= maxDeficits[site]/4 && isUneven
+			improves := isUnevenPair(holder, node) && -node.getExcess() >= maxDeficits[site]/4
 			if node.Rack == mate.Rack {
 				return improves && mayShareRack
 			}

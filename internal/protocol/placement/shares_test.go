@@ -2,14 +2,13 @@ package placement
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 const sharedShardCount = 600
@@ -95,13 +94,20 @@ func TestRepairAvoidsSmallDisk(t *testing.T) {
 	require.LessOrEqual(t, nodes[3].CurrentCount, 50)
 }
 
-// The balancer moves a replica only straight to a node below its share, which the rack of the other replica can forbid.
-func TestKnownIssueThreeRacksKeepUnequalShares(t *testing.T) {
-	layouts, nodes := addLastNode("abcab")
-	converge(t, layouts, nodes)
-	require.Zero(t, countSharedRacks(layouts, nodes))
-	lowest, highest := countBySlots(layouts, topology.SlotLeader, topology.SlotPrimaryVoter)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.InEpsilon(t, lowest, highest, 0.3, "lowest=%d highest=%d", lowest, highest)
+// The rack of the other replica can forbid every direct move to a node below its share.
+func TestAddedNodeGetsEqualShareWithAnyRacks(t *testing.T) {
+	checkShares := func(t rapid.TB, racks string) {
+		layouts, nodes := addLastNode(racks)
+		converge(t, layouts, nodes)
+		require.Zero(t, countSharedRacks(layouts, nodes))
+		lowest, highest := countBySlots(layouts, topology.SlotLeader, topology.SlotPrimaryVoter)
+		require.LessOrEqual(t, highest-lowest, 2*max(2, highest/50)+1, "racks=%s lowest=%d", racks, lowest)
+	}
+	checkShares(t, "abcab")
+	checkShares(t, strings.Repeat("abc", 10)+"a")
+	rapid.Check(t, func(t *rapid.T) {
+		checkShares(t, rapid.StringMatching("[a-d]{4,16}").Filter(func(racks string) bool {
+			return !strings.ContainsFunc(racks, func(rack rune) bool { return 2*strings.Count(racks, string(rack)) > len(racks) })
+		}).Draw(t, "racks"))
 	})
 }
