@@ -21,6 +21,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/watermark"
 )
@@ -79,10 +80,16 @@ func (a *Arbiter) HasCluster() bool { return a.state.ClusterId != 0 }
 // ListRevokedNames returns the names that controllers have reported as revoked. The caller must not modify them.
 func (a *Arbiter) ListRevokedNames() []string { return a.state.RevokedNames }
 
+func (a *Arbiter) makeReply() *arbiterpb.State {
+	reply := proto.CloneOf(a.state)
+	reply.MaxClusterVersion = uint32(version.Latest)
+	return reply
+}
+
 // ExecuteRequest returns the durable state after request. The first request binds the arbiter to its cluster.
 func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, error) {
 	if request.IsQuery {
-		return proto.CloneOf(a.state), nil
+		return a.makeReply(), nil
 	}
 	if request.ClusterId == 0 || request.Generation == 0 {
 		return nil, fmt.Errorf("cluster ID=%x, generation=%d: neither may be zero", request.ClusterId, request.Generation)
@@ -109,5 +116,5 @@ func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, 
 	if isChanged {
 		a.logState()
 	}
-	return proto.CloneOf(a.state), nil
+	return a.makeReply(), nil
 }

@@ -121,7 +121,7 @@ func TestOneDamagedFileLosesNothing(t *testing.T) {
 			}
 			reopened, err := Open(directory, h.mark, 1, slog.New(slog.DiscardHandler))
 			require.NoError(t, err)
-			require.True(t, proto.Equal(expected, reopened.state), "file=%s isUnreadable=%t state=%v", name, isUnreadable, reopened.state)
+			require.True(t, proto.Equal(expected, reopened.makeReply()), "file=%s isUnreadable=%t state=%v", name, isUnreadable, reopened.state)
 		}
 	}
 }

@@ -309,9 +309,11 @@ type Status struct {
 	// One of up, down, fenced and unknown. Empty without an arbiter.
 	ArbiterHealth string `protobuf:"bytes,101,opt,name=arbiter_health,json=arbiterHealth,proto3" json:"arbiter_health,omitempty"`
 	// Set while writes fail because async_policy or the arbiter prevents the switch to async.
-	AsyncBlocked  bool `protobuf:"varint,102,opt,name=async_blocked,json=asyncBlocked,proto3" json:"async_blocked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AsyncBlocked bool `protobuf:"varint,102,opt,name=async_blocked,json=asyncBlocked,proto3" json:"async_blocked,omitempty"`
+	// An upper bound of the cluster versions that the arbiter's binary supports. Zero unless the arbiter answers.
+	ArbiterMaxClusterVersion uint32 `protobuf:"varint,103,opt,name=arbiter_max_cluster_version,json=arbiterMaxClusterVersion,proto3" json:"arbiter_max_cluster_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -741,6 +743,13 @@ func (x *Status) GetAsyncBlocked() bool {
 		return x.AsyncBlocked
 	}
 	return false
+}
+
+func (x *Status) GetArbiterMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.ArbiterMaxClusterVersion
+	}
+	return 0
 }
 
 // Alarm is a condition that needs an operator's attention.
@@ -4865,7 +4874,7 @@ var File_api_twinkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x19api/twinkv/v1/admin.proto\x12\ttwinkv.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xdb\x13\n" +
+	"\x10GetStatusRequest\"\x9a\x14\n" +
 	"\x06Status\x12!\n" +
 	"\fcluster_name\x18\x01 \x01(\tR\vclusterName\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\tR\x04mode\x12\x19\n" +
@@ -4931,7 +4940,8 @@ const file_api_twinkv_v1_admin_proto_rawDesc = "" +
 	"\x13open_conflict_count\x184 \x01(\rR\x11openConflictCount\x12#\n" +
 	"\rsync_provable\x18d \x01(\bR\fsyncProvable\x12%\n" +
 	"\x0earbiter_health\x18e \x01(\tR\rarbiterHealth\x12#\n" +
-	"\rasync_blocked\x18f \x01(\bR\fasyncBlockedB\x1a\n" +
+	"\rasync_blocked\x18f \x01(\bR\fasyncBlocked\x12=\n" +
+	"\x1barbiter_max_cluster_version\x18g \x01(\rR\x18arbiterMaxClusterVersionB\x1a\n" +
 	"\x18_single_site_write_countB\x1b\n" +
 	"\x19_unreplicated_write_countB\x1c\n" +
 	"\x1a_secondary_snapshot_age_ms\"G\n" +

@@ -121,11 +121,13 @@ type State struct {
 	ClusterId  uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The highest state ID that was recorded in generation.
-	StateId       uint64   `protobuf:"varint,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
-	Fenced        bool     `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	RevokedNames  []string `protobuf:"bytes,7,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateId      uint64   `protobuf:"varint,5,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
+	Fenced       bool     `protobuf:"varint,6,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	RevokedNames []string `protobuf:"bytes,7,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	// The highest cluster version of the arbiter's binary, or zero if that is below 6. It is not stored.
+	MaxClusterVersion uint32 `protobuf:"varint,8,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -207,6 +209,13 @@ func (x *State) GetRevokedNames() []string {
 	return nil
 }
 
+func (x *State) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 var File_internal_arbiter_arbiterpb_arbiter_proto protoreflect.FileDescriptor
 
 const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
@@ -221,7 +230,7 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\bR\x05fence\x12#\n" +
 	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x12\x19\n" +
-	"\bis_query\x18\x06 \x01(\bR\aisQuery\"\xca\x01\n" +
+	"\bis_query\x18\x06 \x01(\bR\aisQuery\"\xfa\x01\n" +
 	"\x05State\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -232,7 +241,8 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bstate_id\x18\x05 \x01(\x04R\astateId\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12#\n" +
-	"\rrevoked_names\x18\a \x03(\tR\frevokedNames2D\n" +
+	"\rrevoked_names\x18\a \x03(\tR\frevokedNames\x12.\n" +
+	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion2D\n" +
 	"\aArbiter\x129\n" +
 	"\aExecute\x12\x17.twinkv.arbiter.Request\x1a\x15.twinkv.arbiter.StateB5Z3github.com/puvela/twinkv/internal/arbiter/arbiterpbb\x06proto3"
 

@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 )
 
@@ -41,6 +42,8 @@ type session struct {
 	repliedAt, answeredSentAt env.Instant
 	// furtherNames are the revoked names of that reply which the settings then lacked.
 	furtherNames []string
+	// maxVersion is an upper bound for the binary that has sent reply.
+	maxVersion uint32
 	// lastError is the result of the last failed call.
 	lastError error
 }
@@ -114,6 +117,7 @@ func (c *Client) Poll(now env.Instant, preparedID base.StateID) {
 			session.reply.StateID, session.reply.IsFenced = base.StateID(state.StateId), state.Fenced
 		}
 		session.lastError, session.furtherNames = errNoArbiterReply, c.state.Settings.RevokedNames.ListMissing(state.RevokedNames)
+		session.maxVersion = max(state.MaxClusterVersion, uint32(version.V5))
 		c.onReply()
 	})
 }
@@ -132,6 +136,14 @@ func (c *Client) DescribeHealth(now env.Instant) string {
 	default:
 		return controlpb.HealthUp
 	}
+}
+
+// GetMaxVersion returns Status.ArbiterMaxClusterVersion.
+func (c *Client) GetMaxVersion(now env.Instant) uint32 {
+	if c.DescribeHealth(now) == controlpb.HealthDown {
+		return 0
+	}
+	return c.session.maxVersion
 }
 
 func (c *Client) UpdateAlarm(now env.Instant, alarms *alarm.Set) {

@@ -34,9 +34,10 @@ type Input struct {
 	MissingWrites []*twinkvv1.MissingWrites
 	// IsPromotionReady is set if the secondary site could take over every shard.
 	IsPromotionReady bool
-	// IsSyncProvable, IsAsyncBlocked and ArbiterHealth are the fields of the status.
+	// IsSyncProvable, IsAsyncBlocked, ArbiterHealth and ArbiterMaxVersion are the fields of the status.
 	IsSyncProvable, IsAsyncBlocked bool
 	ArbiterHealth                  string
+	ArbiterMaxVersion              uint32
 	// PropagationTime is how long the active state took to become durable on every reachable node, or zero.
 	PropagationTime time.Duration
 	// RoundTripP99 is the leader's round trip to the controllers of each site.

@@ -39,6 +39,7 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	result.Promotion, result.PromotionReady, result.MissingWrites = in.Promotion, in.IsPromotionReady, in.MissingWrites
 	result.OpenConflictCount = losses.CountOpenConflicts(in.MissingWrites)
 	result.SyncProvable, result.AsyncBlocked, result.ArbiterHealth = in.IsSyncProvable, in.IsAsyncBlocked, in.ArbiterHealth
+	result.ArbiterMaxClusterVersion = in.ArbiterMaxVersion
 	result.StatePropagationMs = convertToMilliseconds(in.PropagationTime)
 	result.Link = &twinkvv1.LinkStatus{ForegroundBytesPerSecond: in.ForegroundRate}
 	result.CatchUp = &twinkvv1.CatchUpStatus{BudgetBytesPerSecond: in.CatchUpBudget}

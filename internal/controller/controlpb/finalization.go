@@ -2,6 +2,7 @@ package controlpb
 
 import (
 	"fmt"
+	"strings"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 )
@@ -18,6 +19,12 @@ func FindFinalizationBlocker(status *twinkvv1.Status, allowsMissingNodes bool) s
 		isFenced := status.AwaitingRejoin && node.Site == status.SecondarySite
 		return node.MaxClusterVersion == 0 && !isFenced && !allowsMissingNodes
 	})
+	addArbiter := func(names string) string { return strings.TrimPrefix(names+", the arbiter", ", ") }
+	if supported := status.ArbiterMaxClusterVersion; supported != 0 && supported < latest {
+		oldNames = addArbiter(oldNames)
+	} else if (status.ArbiterHealth == HealthDown || status.ArbiterHealth == HealthUnknown) && !allowsMissingNodes {
+		missingNames = addArbiter(missingNames)
+	}
 	if latest <= status.ClusterVersion || oldNames == "" && missingNames == "" {
 		return ""
 	}

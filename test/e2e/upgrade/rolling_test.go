@@ -7,13 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 )
 
@@ -162,17 +160,17 @@ func checkEveryProcessReturnsToOldBinary(t *testing.T, oldVersion version.Versio
 	require.Equal(t, computeContents(1), scanValues(t, c.Fixture))
 }
 
-// The arbiter reports no version, and the check reads only the nodes and controllers.
-func TestKnownIssueFinalizationIgnoresEarlierArbiter(t *testing.T) {
+func TestFinalizationNeedsUpgradedArbiter(t *testing.T) {
 	c := startReleasedCluster(t, version.V5, devcluster.Options{NodeCount: 4, ShardCount: 1, ControllersPerSite: 1, HasArbiter: true})
 	c.restartTogether(devcluster.SiteEast, devcluster.SiteWest)
 	c.WaitForStatus(func(status *twinkvv1.Status) bool {
 		isEarlier := func(node *twinkvv1.NodeStatus) bool { return node.MaxClusterVersion != uint32(version.Latest) }
-		return !status.Stale && !status.Degraded && status.SyncProvable && !slices.ContainsFunc(status.Nodes, isEarlier)
+		return !status.Stale && !status.Degraded && status.ArbiterMaxClusterVersion != 0 && !slices.ContainsFunc(status.Nodes, isEarlier)
 	})
 	result := c.TryCommand("upgrade", "finalize")
-	if result.ExitCode != 0 {
-		require.Contains(t, result.Stderr, "arbiter")
-	}
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotZero(t, result.ExitCode, result.Stdout) })
+	require.NotZero(t, result.ExitCode, result.Stdout)
+	require.Contains(t, result.Stderr, "upgrade the arbiter;")
+	c.restartTogether(string(devcluster.RoleArbiter))
+	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ArbiterMaxClusterVersion == uint32(version.Latest) })
+	c.RunCommand("upgrade", "finalize")
 }

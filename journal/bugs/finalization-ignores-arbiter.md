@@ -1,0 +1,7 @@
+# `upgrade finalize` ignored an arbiter with an earlier binary
+
+- **Found by** a model-run independent test of upgrades.
+- **Symptom.** The command succeeded. An arbiter from before version 5 then stored no revocation.
+- **Cause.** The arbiter reported no version.
+- **Fix.** Its replies have its highest version, and one without counts as version 5. The notice and the refusal name it like any other process, also if it is down.
+- **Test.** upgrade: `TestFinalizationNeedsUpgradedArbiter`.
