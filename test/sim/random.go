@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/controller/consensus"
+	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -55,6 +58,17 @@ func RunRandomScenario(c *Cluster) {
 	}
 	c.ConvergeWithSalvage()
 	c.CheckSnapshotProgress()
+	c.waitForControllerVoters()
+}
+
+// waitForControllerVoters requires every running controller of the primary site to vote, whichever disks it has had.
+func (c *Cluster) waitForControllerVoters() {
+	c.PollUntil("every primary controller to vote", convergenceTimeout, func() bool {
+		status := c.RunAdmin(&twinkvv1.GetStatusRequest{}).(*twinkvv1.Status)
+		return !slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+			return node.Site == status.PrimarySite && node.Health != controlpb.HealthDown && node.ControllerRole == string(consensus.RoleLearner)
+		})
+	})
 }
 
 // checkAvailability requires a write to succeed, unless the shard lacks an intact copy. That is known only once every
