@@ -12,3 +12,5 @@
 - **Larger sites** now [route around it](../design/disk-aware-placement.md).
 - **Untried for two nodes.** Below one reserve, a replica that is behind blocks no put and still catches up through deletes. A full node could fall behind on purpose. It would then alternate between
   catching up and falling behind, with a failover each time, until its backlog no longer fits.
+- **Also not built for two nodes.** The node could withdraw while its partner has space, and return once the partner's data would fit. The partner is not short of space, so it keeps deleted values for `history_retention`.
+  Deletes would then free the full disk after an hour instead of a minute, with one copy in that site meanwhile.

@@ -7,6 +7,11 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 )
 
+// isArbiterBelow is false while the arbiter is down. Unlike a node, it can return with an earlier binary.
+func isArbiterBelow(status *twinkvv1.Status, clusterVersion uint32) bool {
+	return status.ArbiterMaxClusterVersion != 0 && status.ArbiterMaxClusterVersion < clusterVersion
+}
+
 // FindFinalizationBlocker names the processes that keep the cluster from a higher version which another one supports, or
 // returns "". Those are the running ones with an earlier binary and, unless allowsMissingNodes is set, the silent ones.
 // A site that awaits its rejoin is expected to be silent.
@@ -19,11 +24,8 @@ func FindFinalizationBlocker(status *twinkvv1.Status, allowsMissingNodes bool) s
 		isFenced := status.AwaitingRejoin && node.Site == status.SecondarySite
 		return node.MaxClusterVersion == 0 && !isFenced && !allowsMissingNodes
 	})
-	addArbiter := func(names string) string { return strings.TrimPrefix(names+", the arbiter", ", ") }
-	if supported := status.ArbiterMaxClusterVersion; supported != 0 && supported < latest {
-		oldNames = addArbiter(oldNames)
-	} else if (status.ArbiterHealth == HealthDown || status.ArbiterHealth == HealthUnknown) && !allowsMissingNodes {
-		missingNames = addArbiter(missingNames)
+	if isArbiterBelow(status, latest) {
+		oldNames = strings.TrimPrefix(oldNames+", the arbiter", ", ")
 	}
 	if latest <= status.ClusterVersion || oldNames == "" && missingNames == "" {
 		return ""

@@ -18,6 +18,8 @@ func ListNotices(status *twinkvv1.Status) (notices []string) {
 	} else if latest := findLatestVersion(status); latest > status.ClusterVersion {
 		notices = append(notices, fmt.Sprintf(
 			"every process supports cluster version %d: run `twinkv upgrade finalize`, after which no earlier binary can return", latest))
+	} else if isArbiterBelow(status, status.ClusterVersion) {
+		notices = append(notices, fmt.Sprintf("the arbiter's binary does not support cluster version %d: upgrade it", status.ClusterVersion))
 	}
 	if names := joinMemberNames(status, (*twinkvv1.NodeStatus).GetHasQuarantinedStore); names != "" {
 		action := "delete them with `twinkv node purge NAME` on each machine"

@@ -173,4 +173,7 @@ func TestFinalizationNeedsUpgradedArbiter(t *testing.T) {
 	c.restartTogether(string(devcluster.RoleArbiter))
 	c.WaitForStatus(func(status *twinkvv1.Status) bool { return status.ArbiterMaxClusterVersion == uint32(version.Latest) })
 	c.RunCommand("upgrade", "finalize")
+	require.NoError(t, c.Cluster.KillProcesses(c.Context, string(devcluster.RoleArbiter)))
+	require.NoError(t, c.Cluster.StartProcesses(c.Context, string(devcluster.RoleArbiter)))
+	waitForNotice(c.Fixture, "the arbiter's binary does not support")
 }
