@@ -136,7 +136,7 @@ A further series looked for that change, with a cut of 25 s. The host overloaded
 | Without throttling verdicts and postponed following | 87; 46 | 3.46; 2.36 |
 | Without all of those | 88; 64 | 2.90; 1.75 |
 
-The regression repeats, and its cause is not proven. The catch-up's changes are the best lead, but without them a slow source holds back sync again, so they stay. The larger chunks are the next one to test alone.
+The regression repeats. [Its cause](../bugs/catch-up-loads-busy-sources.md) was the moves to sources that were just as busy, together with responses of 1 MiB.
 
 ## What stands in the way
 
@@ -144,6 +144,6 @@ The regression repeats, and its cause is not proven. The catch-up's changes are 
 - **With 8,000 shards, the arrival of the third voters takes over 13 s.** Each 400 ms costs an unpaced flush, and each write to an unprotected shard a visit: 7 to 13% of the core. Async was overloaded before the catch-up started, in five of six runs.
   In two runs on the loaded machine, a primary node also handed over all its leaderships. A restart of the secondary site was measured only together with this.
 - **A collection still scans one pointer for each retained entry.** A list that keeps only the address in the log would remove two thirds of them, but needs a way to read entries that no flush has located yet.
-- **A response of 1 MiB is 5 to 12 ms of a source's time.** Outside collections, the longest write of a typical second was 18 to 28 ms in catch-up, against 11 to 15 ms in async. Smaller responses were not tried.
+- **A response of 1 MiB is 5 to 12 ms of a source's time.** Outside collections, the longest write of a typical second was 18 to 28 ms in catch-up, against 11 to 15 ms in async. A busy source now gets requests of 96 KiB.
 
 Also not built: a log record instead of a flush for a new third voter, a lazy third voter, and one sync for a node's own round and its prompt answer.

@@ -13,6 +13,8 @@ const (
 	budgetChunkFactor = 2
 	// maxBusyChunkDuration of the budget bounds the chunks of a busy source, so that a second request may wait there.
 	maxBusyChunkDuration = inFlightDuration * 4 / 5
+	// busySourceChunkSize takes a source without a spare processor about 1 ms, for which its writes wait.
+	busySourceChunkSize = 96 << 10
 )
 
 // computeChunkSize returns the size limit of the next request to target. A small chunk of an image uses only a part
@@ -23,20 +25,25 @@ func (p *puller) computeChunkSize(target *source) int {
 	case target.queue[0].offloadNode != 0:
 		return max(limiter.getChunkSize(), min(int(limiter.computeSize(maxChunkDuration)), p.inSiteLimiter.getChunkSize()))
 	case target.isRemote:
-		return max(limiter.getChunkSize(), p.computeBusyChunkSize(target))
+		return p.computeRemoteChunkSize(target)
 	default:
 		return limiter.getChunkSize()
 	}
 }
 
-// computeBusyChunkSize returns the size at which target delivers its part of the budget, up to maxChunkDuration, and beyond
+// computeRemoteChunkSize returns the size at which target delivers its part of the budget, up to maxChunkDuration, and beyond
 // that its part of protectedRate. A source answers one request in each iteration of its event loop, so with chunks of a fixed
-// size a busy one would leave the budget unused, or even fall behind its own writes.
-func (p *puller) computeBusyChunkSize(target *source) int {
-	sourceCount := max(p.countActiveSources(p.environment.GetInstant(), true), 1)
-	size := int64(float64(p.protectedRate) * target.responseInterval.Seconds() / float64(sourceCount))
-	size = max(size, p.remoteLimiter.computeSize(min(budgetChunkFactor*target.responseInterval/time.Duration(sourceCount), maxChunkDuration)))
-	return int(min(size, p.remoteLimiter.computeSize(maxBusyChunkDuration), maxChunkSize))
+// size a loaded one would leave the budget unused, or even fall behind its own writes.
+func (p *puller) computeRemoteChunkSize(target *source) int {
+	now, limiter := p.environment.GetInstant(), &p.remoteLimiter
+	sourceCount := max(p.countActiveSources(now, true), 1)
+	budgetDuration := min(budgetChunkFactor*target.responseInterval/time.Duration(sourceCount), maxChunkDuration)
+	budgetSize := max(int64(limiter.getChunkSize()), limiter.computeSize(budgetDuration))
+	if target.isBusy(now) {
+		budgetSize = min(budgetSize, busySourceChunkSize)
+	}
+	protectedSize := int64(float64(p.protectedRate) * target.responseInterval.Seconds() / float64(sourceCount))
+	return int(min(max(budgetSize, min(protectedSize, limiter.computeSize(maxBusyChunkDuration))), maxChunkSize))
 }
 
 // observeDataResponse ignores the answers to probes, which take their turns in between. Only with further requests

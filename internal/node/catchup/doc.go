@@ -85,9 +85,10 @@
 //   - The controller's measurement of foreground traffic is up to 2 s old, so each node at once subtracts any rise in what
 //     it receives from its own rate.
 //
-// A response holds one chunk, 4 ms of the node's rate, or up to 16 ms on a thin link or from a busy source. If that answers
-// too rarely for the minimum above, its chunks grow to at most 200 ms and 1 MiB. A larger entry or record is sent in
-// fragments, and resumes at any source that has it.
+// A response holds one chunk, 4 ms of the node's rate, or up to 16 ms on a thin link or from a loaded source. A source whose
+// writes are late, and that has no spare capacity, says that it is busy. It then gets requests of 96 KiB, and no transfers of
+// other sources. If a source answers too rarely for the minimum above, its chunks grow to at most 200 ms and 1 MiB. A larger
+// entry or record is sent in fragments, and resumes at any source that has it.
 //
 // Messages that a leader sends for each shard, whatever the load, are paced too. Each node gets the part of the budget that
 // matches its part of the leaders.

@@ -90,6 +90,7 @@ func (s *server) planPull(owner *peer, planned *part, answer *result) {
 		return
 	}
 	*answer = result{kind: resultStatus, isCrossing: s.isCrossing(planned.shard), term: view.Term, commit: view.Commit, retain: view.Retain}
+	answer.isBusy = s.isBusy()
 	if answer.isCrossing && !owner.isRemote && !planned.isImage {
 		answer.nextEpoch, answer.nextIndex = view.NextEpoch, view.Commit+1 // readEntries replaces them if it ends earlier.
 	}

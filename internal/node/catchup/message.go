@@ -210,7 +210,9 @@ const (
 type result struct {
 	kind resultKind
 	// isCrossing means that the source's own replica is pulling from the other site.
-	isCrossing     bool
+	isCrossing bool
+	// isBusy means that the source's writes are late, and that it has no spare capacity.
+	isBusy         bool
 	term           base.Term
 	commit, retain base.LogIndex
 	// remainingSize estimates the uncompressed bytes that follow this result.
@@ -226,6 +228,22 @@ type result struct {
 	fragment *fragment
 }
 
+const (
+	crossingFlag = 1 << iota
+	// busyFlag exists from version.V6 on.
+	busyFlag
+)
+
+func (r *result) encodeFlags() (flags byte) {
+	if r.isCrossing {
+		flags |= crossingFlag
+	}
+	if r.isBusy {
+		flags |= busyFlag
+	}
+	return flags
+}
+
 // imageChunk is the data from cursor to nextCursor. The first chunk has an empty cursor.
 type imageChunk struct {
 	meta               raft.ImageMeta
@@ -238,7 +256,7 @@ func appendResults(buffer []byte, results []result) []byte {
 	buffer = codec.AppendUvarint(buffer, len(results))
 	for i := range results {
 		result := &results[i]
-		buffer = codec.AppendBool(append(buffer, byte(result.kind)), result.isCrossing)
+		buffer = append(buffer, byte(result.kind), result.encodeFlags())
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.term), result.commit)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, result.retain), min(result.remainingSize, maxRemainingSize))
 		buffer = codec.AppendUvarint(buffer, result.nextEpoch)
@@ -288,7 +306,9 @@ func decodeResults(response envelope, pullCount int) ([]result, error) {
 }
 
 func readResult(reader *codec.Reader, result *result) {
-	result.kind, result.isCrossing = resultKind(reader.ReadUint8()), reader.ReadBool()
+	result.kind = resultKind(reader.ReadUint8())
+	flags := reader.ReadBounded(crossingFlag | busyFlag)
+	result.isCrossing, result.isBusy = flags&crossingFlag != 0, flags&busyFlag != 0
 	result.term, result.commit = base.Term(reader.ReadUvarint()), base.LogIndex(reader.ReadUvarint())
 	result.retain, result.remainingSize = base.LogIndex(reader.ReadUvarint()), int64(min(reader.ReadUvarint(), maxRemainingSize))
 	result.nextEpoch = base.ReadEpoch(reader)

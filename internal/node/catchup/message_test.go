@@ -25,7 +25,7 @@ func makeSampleResults() []result {
 	config := &raft.Config{Members: []raft.Member{{ID: makeReplicaID(leaderNode), Voter: true}}, NextSerial: 2}
 	return []result{
 		{
-			kind: resultEntries, isCrossing: true, term: 3, commit: 9, retain: 4, remainingSize: 100,
+			kind: resultEntries, isCrossing: true, isBusy: true, term: 3, commit: 9, retain: 4, remainingSize: 100,
 			previous: raft.EntryID{Index: 4, Term: 2}, entries: []raft.Entry{{Index: 5, Term: 3, Data: bytes.Repeat([]byte("data"), 200)}},
 		},
 		{kind: resultImage, term: 3, commit: 9, chunk: &imageChunk{

@@ -51,6 +51,9 @@ func (p *puller) receiveResponse(from base.NodeID, response envelope) {
 			p.recentWireSize = p.recentWireSize*ratioDecay + float64(wireSize)
 			p.recentDataSize = p.recentDataSize*ratioDecay + float64(computeDataSize(results))
 		}
+		if slices.ContainsFunc(results, func(answer result) bool { return answer.isBusy }) {
+			sender.busyAt = now
+		}
 		for i, answered := range pending.pulls {
 			switch {
 			case answered.isObsolete():

@@ -44,8 +44,8 @@ type source struct {
 	deltaCount int
 	// saturation is the smoothed fraction of the sweeps in which a source in the other site kept the puller waiting.
 	saturation float64
-	// saturatedAt is when saturation last exceeded maxSaturation, or zero.
-	saturatedAt env.Instant
+	// busyAt is when the source last said that it is busy, or zero.
+	busyAt env.Instant
 }
 
 type pendingRequest struct {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/maintenance"
 	"github.com/puvela/twinkv/internal/storage/engine"
 )
@@ -34,6 +35,12 @@ func (b *peerBacklog) setSize(shard base.ShardID, size int64) {
 	if b.sizesByShard[shard] = size; size == 0 {
 		delete(b.sizesByShard, shard)
 	}
+}
+
+// isBusy reports whether this node should tell its pullers that more work, or a larger response, would delay its writes.
+func (s *server) isBusy() bool {
+	current := s.host.GetTopology()
+	return current != nil && current.ClusterVersion >= version.V6 && s.entryPacer.GetOptionalRate() < maxRequiredRate
 }
 
 // updateEntryDebt precedes each response with entries. The first one after a pause starts backlogDuration.

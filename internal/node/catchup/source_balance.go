@@ -21,8 +21,8 @@ const (
 	maxAvailableSaturation = 0.5
 	// A source that leaves a request unanswered for maxResponseDelay counts as saturated, however few it has.
 	maxResponseDelay = 100 * time.Millisecond
-	// busySiteInterval spans the cycles in which the pacer of a busy source lowers and raises its rate.
-	busySiteInterval = 10 * time.Second
+	// busyInterval spans the cycles in which the pacer of a busy source lowers and raises its rate.
+	busyInterval = 10 * time.Second
 	// maxMoveVisitCount bounds the transfers of one source that a sweep considers.
 	maxMoveVisitCount = 32
 )
@@ -39,9 +39,6 @@ func (p *puller) balanceSources(now env.Instant) {
 		case !target.isRemote:
 		case p.isSaturated(target) || len(target.requests) > 0 && now.Sub(target.requests[0].sentAt) >= maxResponseDelay:
 			target.saturation += saturationWeight * (1 - target.saturation)
-			if target.saturation > maxSaturation {
-				target.saturatedAt = now
-			}
 		// While other sources use the whole budget, the puller learns nothing about this one.
 		case len(target.queue) == 0 || now.Sub(target.progressAt) < sweepInterval:
 			target.saturation -= saturationWeight * target.saturation
@@ -55,7 +52,7 @@ func (p *puller) balanceSources(now env.Instant) {
 // moveOldestTransfers reports whether it has moved any transfer away from busy. It also precedes each request, which would
 // otherwise tie the oldest transfers to that source again.
 func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
-	if busy.saturation <= maxSaturation || p.isSiteBusy(p.environment.GetInstant()) {
+	if busy.saturation <= maxSaturation {
 		return false
 	}
 	// The start of the heap has the lowest epochs.
@@ -69,20 +66,10 @@ func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
 	return hasMoved
 }
 
-// isSiteBusy reports whether several sources of the other site, and most of them, were saturated within
-// busySiteInterval. Their load is then that of the whole site. A move would raise it, because a follower reads each entry separately.
-func (p *puller) isSiteBusy(now env.Instant) bool {
-	busyCount, remoteCount := 0, 0
-	for _, candidate := range p.sources {
-		if !candidate.isRemote {
-			continue
-		}
-		remoteCount++
-		if candidate.saturatedAt != 0 && now.Sub(candidate.saturatedAt) < busySiteInterval {
-			busyCount++
-		}
-	}
-	return busyCount > max(remoteCount/2, 1)
+// isBusy reports whether the source has recently lacked spare capacity. It gets no transfers of other sources, which cost
+// it twice as much as its own, because a follower reads each entry separately.
+func (s *source) isBusy(now env.Instant) bool {
+	return s.busyAt != 0 && now.Sub(s.busyAt) < busyInterval
 }
 
 // findAlternativeSource returns the least saturated other source that would serve t before its own transfers, or zero.
@@ -98,7 +85,8 @@ func (p *puller) findAlternativeSource(t *transfer) (best base.NodeID) {
 		}
 		saturation := 0.0
 		if known := p.findSource(node.ID); known != nil {
-			if p.isSaturated(known) || len(known.queue) > 0 && known.queue[0].isProbed && known.queue[0].epoch < t.epoch {
+			if known.isBusy(p.environment.GetInstant()) || p.isSaturated(known) ||
+				len(known.queue) > 0 && known.queue[0].isProbed && known.queue[0].epoch < t.epoch {
 				continue
 			}
 			saturation = known.saturation
@@ -113,5 +101,6 @@ func (p *puller) findAlternativeSource(t *transfer) (best base.NodeID) {
 // shouldReturnToLeader reports whether a moved transfer no longer needs its other source.
 func (p *puller) shouldReturnToLeader(t *transfer, view *ReplicaView) bool {
 	leader := p.findSource(view.Leader.GetNode())
-	return t.preferredNode != 0 && t.isMovable() && leader != t.source && (leader == nil || leader.saturation < maxAvailableSaturation)
+	return t.preferredNode != 0 && t.isMovable() && leader != t.source &&
+		(leader == nil || leader.saturation < maxAvailableSaturation || t.source.isBusy(p.environment.GetInstant()))
 }

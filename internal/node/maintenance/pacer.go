@@ -62,7 +62,7 @@ func (p *Pacer) GetStartAt() env.Instant {
 	if p.Debt >= engine.MaxDebt {
 		return 0
 	}
-	return min(p.required.getPaidAt(p.getRequiredRate()), p.optional.getPaidAt(p.getOptionalRate()))
+	return min(p.required.getPaidAt(p.getRequiredRate()), p.optional.getPaidAt(p.GetOptionalRate()))
 }
 
 // ChargeCost counts a step at now.
@@ -71,7 +71,7 @@ func (p *Pacer) ChargeCost(now env.Instant, cost int) {
 		p.scheduler.spare.usedAt = now
 	}
 	p.required.addCost(now, p.getRequiredRate(), cost)
-	p.optional.addCost(now, p.getOptionalRate(), cost)
+	p.optional.addCost(now, p.GetOptionalRate(), cost)
 }
 
 // QueueCost is ChargeCost for work whose steps overlap, or start before GetStartAt. Their pauses add up.
@@ -95,7 +95,7 @@ func (p *Pacer) ChangeFixedRate(now env.Instant, rate Rate) {
 
 // ComputeCost returns the cost that the work may have in duration.
 func (p *Pacer) ComputeCost(duration time.Duration) int {
-	return int(float64(max(p.getRequiredRate(), p.getOptionalRate())) * duration.Seconds())
+	return int(float64(max(p.getRequiredRate(), p.GetOptionalRate())) * duration.Seconds())
 }
 
 // LimitToTolerableRate returns rate, or less while the writes of a loaded node approach twice their usual latency.
@@ -115,7 +115,8 @@ func (p *Pacer) getRequiredRate() Rate {
 	return max(p.Rates.Min, Rate(factor)*(logRate+baseRate))
 }
 
-func (p *Pacer) getOptionalRate() Rate {
+// GetOptionalRate returns the rate that the node can spare for the work.
+func (p *Pacer) GetOptionalRate() Rate {
 	if !p.scheduler.IsLoaded() {
 		return p.Rates.Idle
 	}
