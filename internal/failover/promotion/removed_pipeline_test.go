@@ -237,7 +237,7 @@ func TestLargeShardIsReadConcurrentlyFromAllReplicas(t *testing.T) {
 		require.Equal(t, []int{partCount / 2, partCount / 2}, []int{site.nodes[0].partCount, site.nodes[1].partCount})
 		// The order of goroutines that are due at one instant is random, and can leave a node's slot unused for a round.
 		const idealDuration = partCount / (2 * maxNodeRequestCount) * time.Millisecond
-		require.InEpsilon(t, idealDuration, time.Since(start), 0.1)
+		require.InEpsilon(t, idealDuration, time.Since(start), 0.02)
 	})
 }
 
