@@ -128,6 +128,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A lease against retired nodes](design/serving-lease.md)
 - [Request IDs and transactions in a restore or a revert](design/rewinds.md)
 - [How far rollback detection goes](design/rollback-detection.md)
+- [What a copy of a store must do before it votes](design/moved-stores.md)
 - [One linear runbook, and commands that stop waiting](design/runbook-commands.md)
 - [The node's runtime](design/runtime.md)
 - [A shard without an intact replica](design/salvage.md)

@@ -74,6 +74,10 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 	if err != nil {
 		return err
 	}
+	locationID, err := p.computeLocationID(storePath)
+	if err != nil {
+		return err
+	}
 	quarantineNames, err := datadir.ListQuarantineNames(p.Self.DataDirectory)
 	if err != nil {
 		return err
@@ -85,7 +89,7 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 			Self: p.Self.Node, ClusterName: p.Cluster.Name, Nodes: p.Cluster.GetNodes(), Logger: p.Logger,
 			SiteNames: p.Cluster.SiteNames, ShardCount: p.Cluster.ShardCount, RevokeNames: p.Credentials.RevokeNames,
 		},
-		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record,
+		ApplyQueueCount: p.Self.ApplyWorkerCount, MaxArchiveSize: p.Self.MaxArchiveSize, Watermark: record, LocationID: locationID,
 		RequestFilterSize: max(p.Self.CacheSize/requestFilterDivisor, kv.DefaultFilterMemorySize),
 		CheckpointSize:    int(monitor.GetCheckpointSize()), GetDiskUsage: monitor.GetUsage,
 		HasQuarantinedStore: len(quarantineNames) > 0, Basis: basis, PartialEntries: p.partialEntries,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/daemon/loop"
@@ -37,6 +38,19 @@ func (p *Process) mapWatermark() (*watermark.Record, error) {
 		return nil, fmt.Errorf("open the watermark in RUNTIME_DIRECTORY: %w", err)
 	}
 	return record, nil
+}
+
+// computeLocationID returns a nonzero hash of the host and of the directory at storePath, which a reboot keeps and a copy changes.
+// A needless change only counts as a move, so it omits each property that the system does not provide.
+func (p *Process) computeLocationID(storePath string) (uint64, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, storePath, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return 0, fmt.Errorf("statx %s: %w", storePath, err)
+	}
+	hostName, _ := os.Hostname()
+	machineID, _ := os.ReadFile("/etc/machine-id")
+	productUUID, _ := os.ReadFile("/sys/class/dmi/id/product_uuid")
+	return xxhash.Sum64String(fmt.Sprintln(hostName, machineID, productUUID, p.Self.Addresses.Peer, status.Ino, status.Btime.Sec, status.Btime.Nsec)) | 1, nil
 }
 
 // claimStore marks a store that its machine has opened, and stops machineLoop once the store is no longer at

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +31,17 @@ func TestWatermarkCoversCopiesOfDataDirectory(t *testing.T) {
 	require.EqualValues(t, 2, runProcess("original", "first:1"), "the original must learn of the copy's writes")
 	require.EqualValues(t, 3, runProcess("original", "second:1"), "new addresses must keep the proof")
 	require.Zero(t, runProcess("copy", "first:1"), "a concurrent process must have its own watermark")
+}
+
+func TestLocationIDDiffersOnlyForCopy(t *testing.T) {
+	p, original := &Process{Self: &config.Node{}}, t.TempDir()
+	computeID := func(path string) uint64 {
+		id, err := p.computeLocationID(path)
+		require.NoError(t, err)
+		return id
+	}
+	originalID := computeID(original)
+	require.NoError(t, os.WriteFile(filepath.Join(original, "segment"), nil, 0o600))
+	require.Equal(t, originalID, computeID(original))
+	require.NotEqual(t, originalID, computeID(t.TempDir()))
 }

@@ -103,15 +103,24 @@ func (v *ClusterView) IsDiskCurrent(node NodeResponse) bool {
 	return !v.IsRolledBack(node) && (v.IsDiskProven(node) || v.AreDisksAttested)
 }
 
-// IsDiskProven reports whether node has verified its disk, and no copy of that disk can have replaced it unnoticed.
+// IsDiskProven reports whether node has verified its disk, and no recorded move can have superseded that directory.
+//
+// The node tables that record later moves may all be on copies. But the survivors know the first move that concerns any of them,
+// so one known original casts doubt on every node that was stopped.
 func (v *ClusterView) IsDiskProven(node NodeResponse) bool {
-	return node.State.DiskCurrent && !v.MayBeSuperseded
+	isOriginal := func(other topology.Node) bool {
+		state := v.FindState(other.ID)
+		return other.Site == node.Site && state.GetDiskCurrent() && state.Generation == uint32(v.Generation) && other.HasMovedFrom(state.LocationId)
+	}
+	return node.State.DiskCurrent && !isOriginal(node.Node) && (node.State.Uninterrupted || !slices.ContainsFunc(v.Nodes, isOriginal))
 }
 
-// HasWitness reports whether a node has answered that would have seen copies of the secondary site's disks run on other hosts: one
-// of either site that has not been stopped since it served. The watermark of a host shows no such copy.
-func (v *ClusterView) HasWitness() bool {
-	return slices.ContainsFunc(v.ListIntact(0, 1), func(node NodeResponse) bool { return node.State.Uninterrupted })
+// MayHaveMovedSite reports whether copies of most directories of the secondary site can have run without these survivors, and
+// prepared later states. That needs an async state first; see package admission.
+func MayHaveMovedSite(survivors []NodeResponse) bool {
+	set := FindNewestSet(survivors)
+	uninterrupted := slices.DeleteFunc(slices.Clone(survivors), func(node NodeResponse) bool { return !node.State.Uninterrupted })
+	return 2*CountMembers(set, uninterrupted) < len(set.GetNodes())
 }
 
 // FindNewestSet returns the secondary node set with the highest version that nodes know, or nil.

@@ -51,8 +51,6 @@ type ClusterView struct {
 	Clocks map[base.NodeID]ClockReading
 	// AreDisksAttested is PromoteOptions.ConfirmDisksIntact.
 	AreDisksAttested bool
-	// MayBeSuperseded is set if copies of the survivors' disks may have acknowledged later writes. Package proof derives it from the fence.
-	MayBeSuperseded bool
 	// DeadNodes is twinkvv1.Fence.DeadNodes.
 	DeadNodes []string
 	// hasRejoinedMember is set by DetectUnrecordedRejoin.

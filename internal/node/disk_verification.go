@@ -41,6 +41,8 @@ type diskVerification struct {
 	rollback error
 	// watermark follows the log. It is not that of the options while those must keep the evidence of rollback.
 	watermark *watermark.Record
+	// locationID is Options.LocationID, unless the watermark has that of an earlier process.
+	locationID uint64
 	// servingAt is the first tick in which the node served.
 	servingAt env.Instant
 	// isNewDisk is set if this process created the disk, which can therefore have lost nothing.
@@ -67,7 +69,7 @@ func (n *Node) checkWatermark() {
 	v := &n.verification
 	witness, isVerified := n.options.Watermark.GetWitness(n.identity.DiskID)
 	if n.isRolledBack(witness) {
-		v.watermark = &watermark.Record{}
+		v.watermark, v.locationID = &watermark.Record{}, n.options.LocationID
 		n.log.SetWatermark(v.watermark)
 		n.handleRollback("this machine", witness)
 		return
@@ -82,6 +84,7 @@ func (n *Node) beginWatermark() {
 	v := &n.verification
 	invariants.Assert(!n.log.IsWriting(), "the watermark would miss the batch in flight")
 	v.watermark = n.options.Watermark
+	v.locationID = v.watermark.ContinueLocation(n.identity.DiskID, n.options.LocationID)
 	n.log.SetWatermark(v.watermark)
 	position := base.Witness{Incarnation: n.identity.GetIncarnation(), Sequence: n.log.GetDurableSequence()}
 	v.watermark.BeginIncarnation(n.identity.DiskID, position, v.IsVerified)
@@ -174,7 +177,7 @@ func (n *Node) updateUnverifiedAlarm() {
 func (n *Node) makeDiskReport() *controlpb.DiskReport {
 	v := &n.verification
 	report := &controlpb.DiskReport{
-		AwaitedSequence: uint64(v.awaitedSequence), HasQuarantinedStore: n.options.HasQuarantinedStore,
+		AwaitedSequence: uint64(v.awaitedSequence), HasQuarantinedStore: n.options.HasQuarantinedStore, LocationId: v.locationID,
 	}
 	report.Detached = n.peers.listWitnesses(func(p *peer) bool { return p.attachment.state == stateDetached })
 	if !v.IsVerified && !v.isNewDisk {

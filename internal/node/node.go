@@ -56,6 +56,8 @@ type Options struct {
 	Basis *offline.Basis
 	// Watermark outlives the process, but not a reboot. Without one, each start counts as a reboot.
 	Watermark *watermark.Record
+	// LocationID identifies the host and the directory. It outlasts a reboot, and differs for a copy. Zero means unknown.
+	LocationID uint64
 }
 
 // Node implements env.Machine. Except where noted, its methods run on the Machine's thread.

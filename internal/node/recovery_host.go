@@ -67,7 +67,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
 		ConsentedSyncId: uint64(n.agent.GetConsentedSyncID()), CompleteBarrierId: uint64(n.agent.GetCompleteBarrierID()),
 		MaxClusterVersion: uint32(n.options.Versions.Max), AdmittedStores: n.agent.ListAdmittedStores(),
-		RunningUnixNs: n.verification.watermark.GetRunningUnixNs(), Uninterrupted: n.isUninterrupted(),
+		Uninterrupted: n.isUninterrupted(), LocationId: n.verification.locationID,
 	}
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{

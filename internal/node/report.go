@@ -53,6 +53,7 @@ func (n *Node) describeIdentity() agent.Identity {
 		Node:           n.options.Self.ID,
 		IsDiskVerified: n.IsDiskVerified() && n.verification.rollback == nil,
 		IsServing:      n.isServing,
+		LocationID:     n.verification.locationID,
 		DiskID:         n.identity.DiskID,
 		ClusterID:      n.identity.ClusterID,
 		Generation:     n.identity.Generation,

@@ -21,27 +21,9 @@ The original then finds the copy's sequence, and counts as rolled back. The arbi
 
 ## Copies on other hosts
 
-Such a copy leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors are the same as after a plain stop, so that stop must not give `no-data-loss` either.
+Such a copy leaves the original's watermark untouched. If every witness of the copy is lost too, the survivors are the same as after a plain stop.
 
-**Fix.** The fence records whether every node that answers has been stopped for over 2 s since it last served. The disks then count as those of rebooted nodes, unless one node
-ran until after the stop time. The watermark keeps the time until which its node has run without such a stop.
+The first fix distrusted all disks unless one node had run throughout. A model-run independent test found both of its errors: a stop of all secondary processes for 3 s cost `no-data-loss` in sync,
+and a running node that was cut off counted as a witness. [The copy now carries the burden](../design/moved-stores.md).
 
-| Rejected option | Reason |
-|---|---|
-| Trust the disks if the stop time is within their leases | The simulator moves a site, writes and loses both sites within one lease |
-| Count a restart of any duration | A crash of all processes then cost the verdict and the consistent promotion, which four tests require |
-| Distrust each restarted node | One running node witnesses all copies, so that would only cost verdicts |
-| Trust a primary node with a verified disk, as the first fix did | It may have been stopped throughout the move. A model-run independent test got `no-data-loss` that way, with 64 of 64 sync writes absent |
-| Trust a host that has not rebooted | Its watermark shows only the copies that ran on that host |
-| The copy marks its original | It cannot reach that directory |
-
-**What remains.** The only running survivor was cut off from both the primary site and the copies. It then counts as a witness, but has seen nothing (`TestKnownIssueIsolatedNodeCountsAsWitnessOfCopies`).
-A node that loses all contact cannot tell a partition from the loss of its peers. No fix was tried.
-
-**Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories`, `TestStoppedPrimaryNodeIsNoWitnessOfCopies` and `TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation`.
-
-**The checker.** `TestRandomPromotions`, seed 21, rejected the new refusal. The simulation now counts the disks as unproven if every survivor had such a stop. That accepts the cost below, so it must go when that known issue is fixed.
-A model-labelled review found it wider than the rule of the product: it ignores the stop time, the order of stop and fence, and the cluster version, and it reads the watermark. That is open.
-
-**Cost.** After such a stop of all secondary nodes before the fence, `no-data-loss` needs a node that outlasted the stop time, or `--confirm-disks-intact`.
-After a multi-tag transaction, a plain `dr promote` then refuses. It advised only `--confirm-data-loss`, and now names the other flag first (`TestRefusalAfterRestartOfAllSurvivorsNamesDiskConfirmation`).
+**Test.** `TestPromotionDistrustsOriginalsOfMovedDirectories`, `TestIsolatedNodeIsNoWitnessOfCopies`, `TestRestartedSurvivorsReportNoLossInSync` and `TestRestartOfAllSurvivorsKeepsTransactionsWhole`.

@@ -138,15 +138,7 @@ type survivorFacts struct {
 }
 
 func (p *Process) hasCurrentDisk(survivors []*Process) bool {
-	return slices.Contains(survivors, p) && !p.IsDamaged && p.GetNode().IsDiskVerified() &&
-		slices.ContainsFunc(survivors, (*Process).isUninterrupted)
-}
-
-// isUninterrupted reports whether the host has recorded no long stop of the node since it served. Without one such survivor,
-// copies of the disks may have run (TestKnownIssueRestartedSurvivorsReportLossInSync).
-func (p *Process) isUninterrupted() bool {
-	const maxRestartDuration = 2 * time.Second
-	return p.Run.GetWallTime().Sub(time.Unix(0, p.Watermark.GetRunningUnixNs())).Abs() < maxRestartDuration
+	return slices.Contains(survivors, p) && !p.IsDamaged && p.GetNode().IsDiskVerified()
 }
 
 func (c *Cluster) collectSurvivorFacts(site base.SiteID, survivors []*Process) (facts survivorFacts) {

@@ -90,6 +90,8 @@ type Process struct {
 	hasFlippedBit bool
 	// Watermark is the host's memory of the log, which a reboot erases.
 	Watermark *watermark.Record
+	// LocationID identifies the host and the directory. MoveDirectory changes it.
+	LocationID uint64
 	// partialEntries are those of kv.Options.
 	partialEntries kv.PartialEntries
 	// isPowerOff is set while the host does not even refuse connections.
@@ -107,7 +109,7 @@ func newProcess(c *Cluster, spec topology.Node) *Process {
 	p.Versions, p.neededDroppedIndexes = c.Options.Versions, make([]base.LogIndex, c.Options.ShardCount)
 	p.lastEntries, p.hasHeldShard = make([]raft.EntryID, c.Options.ShardCount), make([]bool, c.Options.ShardCount)
 	p.ReplaceStorage(p.MakeEmptyStorage())
-	p.Watermark = &watermark.Record{}
+	p.Watermark, p.LocationID = &watermark.Record{}, 1
 	return p
 }
 
@@ -192,6 +194,7 @@ func (r *run) openNode(file clusterFile) (*node.Node, error) {
 			ShardCount: c.Options.ShardCount, Versions: p.Versions, Logger: p.makeLogger(),
 		},
 		Watermark:           p.Watermark,
+		LocationID:          p.LocationID,
 		HasQuarantinedStore: p.Storage.HasQuarantinedStore,
 		Basis:               p.makeBasis(),
 		PartialEntries:      p.partialEntries,

@@ -1,11 +1,5 @@
 package sim
 
-import (
-	"slices"
-
-	"github.com/puvela/twinkv/internal/storage/watermark"
-)
-
 // RestoreDiskWithoutReboot is RestoreDisk on a host that keeps its memory.
 func (p *Process) RestoreDiskWithoutReboot(backup Backup) {
 	record := p.Watermark
@@ -37,39 +31,24 @@ func (p *Process) UnmountDisk() (mount func()) {
 	}
 }
 
-// CloneDisk ends the process and lets it continue on a copy of its directory. The result ends the process again,
-// and returns it to the original.
-func (p *Process) CloneDisk() (returnToOriginal func()) {
-	p.Cluster.RecordFault("cloned disk", p)
-	record := p.Watermark
-	p.CutPower() // The copy runs on another host.
+// MoveDirectory ends the process and lets it continue on a copy of its directory on another host. The result ends the process
+// again, and returns it to the original, whose host has not rebooted.
+func (p *Process) MoveDirectory() (returnToOriginal func() Backup) {
+	record, locationID := p.Watermark, p.LocationID
+	p.CutPower()
+	p.Cluster.Counts["moved directory"]++
+	p.LocationID = 1 + uint64(p.Cluster.Counts["moved directory"])
 	original := p.CopyDisk()
-	return func() {
+	return func() Backup {
 		p.RestoreDisk(original)
-		p.Watermark = record // It agrees with the original, and proves nothing about the copy's writes.
-		p.scheduleRebootWithoutWitness(record)
-		p.Cluster.scheduleWaiversIfEmpty(p, original)
+		p.Watermark, p.LocationID = record, locationID // It agrees with the original, and proves nothing about the copy's writes.
+		return original
 	}
 }
 
-// scheduleRebootWithoutWitness reboots the original's host if a disaster takes every witness of the copy's writes.
-// With the watermark, no input would then distinguish the return from an ordinary restart.
-func (p *Process) scheduleRebootWithoutWitness(record *watermark.Record) {
-	c, store := p.Cluster, p.Store
-	c.Schedule(PollInterval, func() {
-		if store == nil || p.Store != store || p.Watermark != record {
-			return
-		}
-		witnesses := c.SelectProcesses(func(other *Process) bool {
-			return store.witnessRuns[other.Run] || store.witnessDisks[other.Store]
-		})
-		isHeldDown := func(other *Process) bool { return other.IsHeldDown }
-		isSiteDestroyed := len(slices.DeleteFunc(c.GetSite(p.Spec.Site.GetOther()), isHeldDown)) == 0
-		if !isSiteDestroyed || len(slices.DeleteFunc(witnesses, isHeldDown)) > 0 {
-			p.scheduleRebootWithoutWitness(record)
-			return
-		}
-		p.CutPower()
-		p.Start()
-	})
+// CloneDisk is MoveDirectory as a fault.
+func (p *Process) CloneDisk() (returnToOriginal func()) {
+	p.Cluster.RecordFault("cloned disk", p)
+	restoreOriginal := p.MoveDirectory()
+	return func() { p.Cluster.scheduleWaiversIfEmpty(p, restoreOriginal()) }
 }

@@ -59,8 +59,8 @@ type Fence struct {
 	// The secondary site's storage nodes that the operator has stated to be stopped for good, and not promoted. All others
 	// can then promote the site, even if they are no majority.
 	DeadNodes []string `protobuf:"bytes,31,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
-	// Set if every node that answered had been stopped since it last served. Copies of their
-	// directories can then have run in their place, unnoticed.
+	// Set if most secondary nodes had been stopped since they last served, or did not answer. Copies of their
+	// directories can then have run in their place, but only after a switch to async.
 	SiteRestarted bool `protobuf:"varint,32,opt,name=site_restarted,json=siteRestarted,proto3" json:"site_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,9 +43,10 @@ const (
 	outcomeWait
 	outcomeWaitForColdStart
 	outcomeWaitForEarlierDisk
+	outcomeRecordMove
 )
 
-// evaluateDisk returns the decision on the process of s, and its cause unless that is outcomeAdmit.
+// evaluateDisk returns the decision on the process of s, and its cause unless that is outcomeAdmit or outcomeRecordMove.
 func (g *Gate) evaluateDisk(node *topology.Node, s *session.Session) (outcome, string) {
 	record, storeSerial, generation := g.state.FindRecord(node.ID), s.Header.From.GetStoreSerial(), s.Header.Generation
 	switch refusal := g.findRefusal(node); {
@@ -65,6 +66,10 @@ func (g *Gate) evaluateDisk(node *topology.Node, s *session.Session) (outcome, s
 		return outcomeWaitForColdStart, silentArbiterRefusal
 	case g.isReplacement(node, s) && g.IsEarlierDiskNeeded(node):
 		return outcomeWaitForEarlierDisk, replacementRefusal
+	case hasMoved(record, s):
+		return outcomeRecordMove, ""
+	case g.waitsAfterMove(node, s):
+		return outcomeWait, moveRefusal
 	default:
 		return outcomeAdmit, ""
 	}
@@ -104,6 +109,11 @@ func (g *Gate) DecideAdmissions() *controlpb.Change {
 	var waitingNames []string
 	for node, s := range g.sessions.IterateStorageNodes {
 		record := g.state.FindRecord(node.ID)
+		if s.IsAdmitted && record.LocationId == 0 && g.getLocationID(s) != 0 { // An upgrade or a recovery has followed the admission.
+			record = proto.CloneOf(record)
+			record.LocationId = g.getLocationID(s)
+			change.Nodes = append(change.Nodes, record)
+		}
 		if s.IsAdmitted || !g.sessions.IsFresh(s) || s.Report.Challenge != g.sessions.GetChallenge(record) || g.sessions.HasAdmission(node, s) {
 			continue
 		}
@@ -113,6 +123,9 @@ func (g *Gate) DecideAdmissions() *controlpb.Change {
 			// This exposes every copy of the disk that lacks the process, and withdraws the evidence of the last one.
 			next.Witness = controlpb.EncodeWitness(&s.Header, s.Report.DiskId)
 			g.reserveEpoch(next, s.Report.Disk)
+			next.LocationId, next.MoveStateId = g.getLocationID(s), 0
+		} else if decision == outcomeRecordMove {
+			g.recordMove(change, node, s)
 		} else if decision == outcomeWaitForEarlierDisk {
 			waitingNames = append(waitingNames, node.Name)
 		}

@@ -46,7 +46,8 @@ func (g *Gate) DecideRefills() *controlpb.Change {
 // RetireStore retires all stores of record, which must be a copy.
 func (g *Gate) RetireStore(record *controlpb.NodeRecord) {
 	record.Node.StoreSerial++
-	record.Node.PromotableSerial = 0
+	record.Node.PromotableSerial, record.Node.MovedLocationId = 0, 0
+	record.LocationId, record.MoveStateId = 0, 0
 	record.UnconfirmedRetirementId = uint64(g.state.Mode.ActiveID)
 }
 

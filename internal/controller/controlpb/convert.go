@@ -53,7 +53,7 @@ func EncodeSpec(node *topology.Node) *twinkvv1.NodeSpec {
 func EncodeNode(node *topology.Node) *Node {
 	return &Node{
 		Spec: EncodeSpec(node), StoreSerial: uint32(node.StoreSerial), State: uint32(node.State), RemovedStateId: uint64(node.RemovedStateID),
-		PromotableSerial: uint32(node.PromotableSerial),
+		PromotableSerial: uint32(node.PromotableSerial), MovedLocationId: node.MovedLocationID,
 	}
 }
 
@@ -68,6 +68,7 @@ func DecodeNode(node *Node) topology.Node {
 		ID: base.NodeID(spec.GetId()), Name: spec.GetName(), Role: role, Site: DecodeSite(spec.GetSite()), Rack: spec.GetRack(),
 		StoreSerial: base.StoreSerial(node.GetStoreSerial()), State: topology.NodeState(node.GetState()),
 		RemovedStateID: base.StateID(node.GetRemovedStateId()), PromotableSerial: base.StoreSerial(node.GetPromotableSerial()),
+		MovedLocationID: node.GetMovedLocationId(),
 		Addresses: topology.Addresses{
 			Peer: spec.GetPeerAddress(), Stream: spec.GetStreamAddress(), GRPC: spec.GetGrpcAddress(), HTTP: spec.GetHttpAddress(),
 			CrossSitePeer: spec.GetCrossSitePeerAddress(), CrossSiteStream: spec.GetCrossSiteStreamAddress(),

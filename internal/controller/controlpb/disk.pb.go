@@ -39,7 +39,9 @@ type DiskReport struct {
 	// The node's epoch, if its disk may have forgotten later ones.
 	UnverifiedEpoch *uint64 `protobuf:"varint,170,opt,name=unverified_epoch,json=unverifiedEpoch,proto3,oneof" json:"unverified_epoch,omitempty"`
 	// The offline.Fingerprint of the store, unless the node is serving.
-	Fingerprint   uint64 `protobuf:"fixed64,171,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,171,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Identifies the host and the directory of the store, so a copy has another one. A binary before cluster version 6 omits it.
+	LocationId    uint64 `protobuf:"fixed64,280,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *DiskReport) GetUnverifiedEpoch() uint64 {
 func (x *DiskReport) GetFingerprint() uint64 {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *DiskReport) GetLocationId() uint64 {
+	if x != nil {
+		return x.LocationId
 	}
 	return 0
 }
@@ -304,7 +313,7 @@ var File_internal_controller_controlpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\n" +
-	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\xf8\x02\n" +
+	"(internal/controller/controlpb/disk.proto\x12\x0etwinkv.control\x1a)internal/controller/controlpb/state.proto\"\x9a\x03\n" +
 	"\n" +
 	"DiskReport\x123\n" +
 	"\bdetached\x18\x01 \x03(\v2\x17.twinkv.control.WitnessR\bdetached\x12)\n" +
@@ -314,7 +323,9 @@ const file_internal_controller_controlpb_disk_proto_rawDesc = "" +
 	"\fneeded_nodes\x18\x05 \x03(\rR\vneededNodes\x122\n" +
 	"\x15has_quarantined_store\x18\x06 \x01(\bR\x13hasQuarantinedStore\x12/\n" +
 	"\x10unverified_epoch\x18\xaa\x01 \x01(\x04H\x00R\x0funverifiedEpoch\x88\x01\x01\x12!\n" +
-	"\vfingerprint\x18\xab\x01 \x01(\x06R\vfingerprintB\x13\n" +
+	"\vfingerprint\x18\xab\x01 \x01(\x06R\vfingerprint\x12 \n" +
+	"\vlocation_id\x18\x98\x02 \x01(\x06R\n" +
+	"locationIdB\x13\n" +
 	"\x11_unverified_epoch\"\xfc\x02\n" +
 	"\rDiskDirective\x12-\n" +
 	"\x12committed_sequence\x18\x01 \x01(\x04R\x11committedSequence\x128\n" +

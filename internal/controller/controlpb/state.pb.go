@@ -464,6 +464,7 @@ type Node struct {
 	State            uint32                 `protobuf:"varint,3,opt,name=state,proto3" json:"state,omitempty"`
 	RemovedStateId   uint64                 `protobuf:"varint,70,opt,name=removed_state_id,json=removedStateId,proto3" json:"removed_state_id,omitempty"`
 	PromotableSerial uint32                 `protobuf:"varint,71,opt,name=promotable_serial,json=promotableSerial,proto3" json:"promotable_serial,omitempty"`
+	MovedLocationId  uint64                 `protobuf:"fixed64,72,opt,name=moved_location_id,json=movedLocationId,proto3" json:"moved_location_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -533,6 +534,13 @@ func (x *Node) GetPromotableSerial() uint32 {
 	return 0
 }
 
+func (x *Node) GetMovedLocationId() uint64 {
+	if x != nil {
+		return x.MovedLocationId
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -557,8 +565,12 @@ type NodeRecord struct {
 	ConfirmedRetiredStore uint32 `protobuf:"varint,173,opt,name=confirmed_retired_store,json=confirmedRetiredStore,proto3" json:"confirmed_retired_store,omitempty"`
 	// The node is draining because the fenced generation had removed it. The leader removes it once it has no replica.
 	RemovalPending bool `protobuf:"varint,174,opt,name=removal_pending,json=removalPending,proto3" json:"removal_pending,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The DiskReport.location_id of the current disk, or zero if it is unknown. It is written from cluster version 6 on.
+	LocationId uint64 `protobuf:"fixed64,280,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
+	// The state in which location_id last changed, until a process at that location is admitted. Otherwise zero.
+	MoveStateId   uint64 `protobuf:"varint,281,opt,name=move_state_id,json=moveStateId,proto3" json:"move_state_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -680,6 +692,20 @@ func (x *NodeRecord) GetRemovalPending() bool {
 		return x.RemovalPending
 	}
 	return false
+}
+
+func (x *NodeRecord) GetLocationId() uint64 {
+	if x != nil {
+		return x.LocationId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetMoveStateId() uint64 {
+	if x != nil {
+		return x.MoveStateId
+	}
+	return 0
 }
 
 type Witness struct {
@@ -1549,13 +1575,14 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12'\n" +
 	"\x0fpromoted_stores\x18) \x03(\rR\x0epromotedStores\x12-\n" +
-	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\xbf\x01\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\xeb\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
 	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\x12+\n" +
-	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\"\xc2\x04\n" +
+	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\x12*\n" +
+	"\x11moved_location_id\x18H \x01(\x06R\x0fmovedLocationId\"\x89\x05\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1570,7 +1597,10 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x14reserved_incarnation\x18\xab\x01 \x01(\x06R\x13reservedIncarnation\x12;\n" +
 	"\x19unconfirmed_retirement_id\x18\xac\x01 \x01(\x04R\x17unconfirmedRetirementId\x127\n" +
 	"\x17confirmed_retired_store\x18\xad\x01 \x01(\rR\x15confirmedRetiredStore\x12(\n" +
-	"\x0fremoval_pending\x18\xae\x01 \x01(\bR\x0eremovalPending\"\xab\x01\n" +
+	"\x0fremoval_pending\x18\xae\x01 \x01(\bR\x0eremovalPending\x12 \n" +
+	"\vlocation_id\x18\x98\x02 \x01(\x06R\n" +
+	"locationId\x12#\n" +
+	"\rmove_state_id\x18\x99\x02 \x01(\x04R\vmoveStateId\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +

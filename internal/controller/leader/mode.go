@@ -31,7 +31,7 @@ func (l *Leader) makeModeInput() *mode.Input {
 	input := &mode.Input{
 		Now: l.now, State: l.state.Mode, RemoteContact: l.group.GetNodeEvidence().RemoteContact,
 		Settings: l.state.Settings, SettingsVersion: l.state.Stored.SettingsVersion,
-		Arbiter:      l.arbiter.GetReply(l.now),
+		Arbiter: l.arbiter.GetReply(l.now), HasWaitingMove: l.gate.IsAsyncNeededForMove(),
 		LaggingCount: l.sessions.CountLaggingShards(), ConfirmsSets: l.state.Topology.ClusterVersion >= version.V5,
 	}
 	for _, peer := range l.group.ListPeers() {

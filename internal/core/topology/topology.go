@@ -59,6 +59,13 @@ type Node struct {
 	// PromotableSerial is zero, or the serial of the first store that was replaced since the last sync state without an
 	// operator's confirmation. That store and the later ones may hold the site's only copy of a write.
 	PromotableSerial base.StoreSerial
+	// MovedLocationID identifies the host and the directory to which the current store last moved, or is zero if it has not moved.
+	MovedLocationID uint64
+}
+
+// HasMovedFrom reports whether a copy at another location has superseded the directory at locationID.
+func (n *Node) HasMovedFrom(locationID uint64) bool {
+	return n.MovedLocationID != 0 && n.MovedLocationID != locationID
 }
 
 // IsPromotableEarlierStore reports whether store was replaced by a later one of the node, and a promotion still reads it.

@@ -1932,8 +1932,8 @@ type NodeState struct {
 	AdmittedStores []uint32 `protobuf:"varint,200,rep,packed,name=admitted_stores,json=admittedStores,proto3" json:"admitted_stores,omitempty"`
 	// Whether the host has run the node since it last served, except for brief restarts.
 	Uninterrupted bool `protobuf:"varint,270,opt,name=uninterrupted,proto3" json:"uninterrupted,omitempty"`
-	// The last wall time of this boot at which uninterrupted held, or zero.
-	RunningUnixNs int64 `protobuf:"varint,271,opt,name=running_unix_ns,json=runningUnixNs,proto3" json:"running_unix_ns,omitempty"`
+	// The DiskReport.location_id of the process.
+	LocationId    uint64 `protobuf:"fixed64,272,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2220,9 +2220,9 @@ func (x *NodeState) GetUninterrupted() bool {
 	return false
 }
 
-func (x *NodeState) GetRunningUnixNs() int64 {
+func (x *NodeState) GetLocationId() uint64 {
 	if x != nil {
-		return x.RunningUnixNs
+		return x.LocationId
 	}
 	return 0
 }
@@ -2956,7 +2956,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
 	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettled\x120\n" +
 	"\x14open_requests_listed\x18R \x01(\bR\x12openRequestsListed\x12(\n" +
-	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xbb\f\n" +
+	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xb4\f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -3001,8 +3001,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\xbe\x01 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x15in_later_primary_site\x18\xbf\x01 \x01(\bR\x12inLaterPrimarySite\x12(\n" +
 	"\x0fadmitted_stores\x18\xc8\x01 \x03(\rR\x0eadmittedStores\x12%\n" +
-	"\runinterrupted\x18\x8e\x02 \x01(\bR\runinterrupted\x12'\n" +
-	"\x0frunning_unix_ns\x18\x8f\x02 \x01(\x03R\rrunningUnixNs\"\xe8\x01\n" +
+	"\runinterrupted\x18\x8e\x02 \x01(\bR\runinterrupted\x12 \n" +
+	"\vlocation_id\x18\x90\x02 \x01(\x06R\n" +
+	"locationId\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +

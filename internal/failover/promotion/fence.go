@@ -111,7 +111,7 @@ func makeFence(c *failover.Coordinator, view *failover.ClusterView, secondaries,
 		DeadNodes: view.DeadNodes,
 	}
 	// A restart after a fence casts no doubt on the disks, and a repeated fence removes none.
-	fence.SiteRestarted = view.ClusterVersion >= version.V6 && (previous == nil || previous.SiteRestarted) && !view.HasWitness()
+	fence.SiteRestarted = view.ClusterVersion >= version.V6 && (previous == nil || previous.SiteRestarted) && failover.MayHaveMovedSite(secondaries)
 	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
 	if previous.GetPrimaryComplete() {
 		fence.PrimaryNodes, fence.PrimaryComplete = previous.PrimaryNodes, true

@@ -50,7 +50,7 @@ func buildPlan(
 	for i := range next.Nodes {
 		if node := &next.Nodes[i]; node.Role == topology.RoleStorage {
 			node.StoreSerial += base.StoreSerialGap
-			node.PromotableSerial = 0
+			node.PromotableSerial, node.MovedLocationID = 0, 0
 		}
 	}
 	report := assessment.ComputeVerdict(findMissingSuccessors(view, site, survivors, logsByShard))

@@ -35,7 +35,7 @@ func AssessSurvivors(
 	if err != nil {
 		return nil, err
 	}
-	facts := collectSiteFacts(view, survivors, bounds)
+	facts := collectSiteFacts(view, fence, survivors, bounds)
 	syncID := facts.findLastSyncID(logsByShard, view.ClusterVersion)
 	survey, err := surveyEpochs(c, view, survivors, logsByShard, syncID+1)
 	if err != nil {

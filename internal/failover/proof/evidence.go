@@ -46,6 +46,8 @@ type evidence struct {
 	hasCurrentMajority bool
 	// mayLackPreparedState is set if the nodes without a current disk are a majority by themselves.
 	mayLackPreparedState bool
+	// mayHaveMoved is set if copies of most directories can have prepared states after the next async one.
+	mayHaveMoved bool
 	// isMinority is set if the survivors are a quorum only by the fence's dead nodes. It implies mayLackPreparedState, even with
 	// half of set: the dead nodes can have stored later sets.
 	isMinority bool
@@ -108,8 +110,8 @@ type stateBounds struct {
 	consentedSyncID, completeBarrierID base.StateID
 	// mayLackConsent is set if every survivor that consented to a later sync state can have an old disk.
 	mayLackConsent bool
-	// isMinority is that of the evidence.
-	isMinority bool
+	// isMinority and mayHaveMoved are those of the evidence.
+	isMinority, mayHaveMoved bool
 }
 
 // computeBounds combines all limits and observations.
@@ -144,7 +146,7 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 	// A survivor can lead a shard, so no limit rules out a state that a survivor has activated.
 	bounds.highestAcked = max(bounds.active, min(proven, attested))
 	bounds.isAttested = bounds.highestAcked < proven
-	bounds.isHighestUsedEstimated = e.mayLackPreparedState && proven == bounds.highestUsed
+	bounds.isHighestUsedEstimated = e.mayLackLaterStates() && proven == bounds.highestUsed
 	bounds.isUnbounded = bounds.isHighestUsedEstimated && attested == noBound
 	conclusion := fmt.Sprintf("Therefore no write was acknowledged with a state ID above %d.", bounds.highestAcked)
 	if bounds.isUnbounded {
@@ -162,8 +164,13 @@ func (e *evidence) computeBounds() (stateBounds, error) {
 // computeCeiling returns the bounds that need no limit. The state after an async one starts only once a majority
 // of the secondary nodes has prepared it. The survivors intersect that majority, so the primary has reached at
 // most the next async state.
-func (e *evidence) computeCeiling() stateBounds {
-	bounds := stateBounds{mayLackConsent: e.mayLackPreparedState, isMinority: e.isMinority}
+func (e *evidence) computeCeiling() stateBounds { return e.computeCeilingWith(e.mayLackLaterStates()) }
+
+func (e *evidence) mayLackLaterStates() bool { return e.mayLackPreparedState || e.mayHaveMoved }
+
+// computeCeilingWith only estimates the ceiling if mayLackStates is set.
+func (e *evidence) computeCeilingWith(mayLackStates bool) stateBounds {
+	bounds := stateBounds{mayLackConsent: e.mayLackPreparedState, isMinority: e.isMinority, mayHaveMoved: e.mayHaveMoved}
 	for _, state := range e.survivors {
 		bounds.active = max(bounds.active, base.StateID(state.ActiveStateId))
 		bounds.last = max(bounds.last, bounds.active, base.StateID(state.PreparedStateId))
@@ -177,11 +184,11 @@ func (e *evidence) computeCeiling() stateBounds {
 		}
 	}
 	stated := base.StateID(e.fence.HighestAckedStateId)
-	if e.mayLackPreparedState && stated <= known+failoverpb.MaxForgottenStateCount {
+	if mayLackStates && stated <= known+failoverpb.MaxForgottenStateCount {
 		known = max(known, stated) // Old disks do not refute it.
 	}
 	bounds.highestUsed = known.GetNextAsync()
-	if e.mayLackPreparedState {
+	if mayLackStates {
 		bounds.highestUsed = (bounds.highestUsed + 1).GetNextAsync()
 	}
 	return bounds
@@ -243,7 +250,7 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 // collectEvidence gathers what fence, survivors and every other node that answered the probe know.
 func collectEvidence(view *failover.ClusterView, fence *twinkvv1.Fence, survivors []failover.NodeResponse) *evidence {
 	e := &evidence{fence: fence, survivors: failover.ListStates(survivors), clockMargin: view.SelectClockMargin()}
-	view.MayBeSuperseded = fence.SiteRestarted && !e.hasStoppedBeforeRestart()
+	e.mayHaveMoved = fence.SiteRestarted && !view.AreDisksAttested
 	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
 	var current []failover.NodeResponse
 	for index, node := range survivors {

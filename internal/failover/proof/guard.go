@@ -15,7 +15,7 @@ func (e *evidence) limitByGuard() (*stateLimit, error) {
 	if !guard.GetManual() && guard.GetArbiterAddress() == "" {
 		return nil, nil
 	}
-	bounds := e.computeCeiling()
+	bounds := e.computeCeilingWith(e.mayLackPreparedState)
 	id := bounds.highestUsed
 	// An observation or the operator's statement exposes a forced state.
 	isKnown := max(bounds.last, base.StateID(e.set.GuardedAfterId), base.StateID(e.fence.HighestAckedStateId)) >= id
@@ -33,6 +33,8 @@ func (e *evidence) limitByGuard() (*stateLimit, error) {
 		limit.explanation = "Too few disks are current for the async policy or an arbiter to prove anything."
 	case isKnown:
 		limit.explanation = fmt.Sprintf("The primary site had announced or activated state %d.", id)
+	case e.mayHaveMoved && max(bounds.active, bounds.consentedSyncID) < id-1:
+		limit.explanation = fmt.Sprintf("Copies of the restarted nodes' directories can have stored the announcement of state %d.", id)
 	case base.StateID(arbiter.GetStateId()) >= id:
 		limit.explanation = fmt.Sprintf("The primary site had recorded state %d at the arbiter.", arbiter.StateId)
 	case guard.Manual:

@@ -34,7 +34,7 @@ func ProveCompleteness(
 	if err != nil {
 		return CompletenessProof{}, err
 	}
-	facts := collectSiteFacts(view, secondaries, stateBounds{active: stateID, last: stateID, highestAcked: stateID})
+	facts := collectSiteFacts(view, nil, secondaries, stateBounds{active: stateID, last: stateID, highestAcked: stateID})
 	facts.damagedShards = survey.listDamagedShards()
 	return CompletenessProof{facts}, nil
 }

@@ -59,18 +59,6 @@ func roundStopTime(stoppedAt time.Time) time.Time {
 	return stoppedAt
 }
 
-// hasStoppedBeforeRestart reports whether a survivor still ran after the stop time. It would have seen the copies that the
-// primary site had admitted by then.
-func (e *evidence) hasStoppedBeforeRestart() bool {
-	if e.fence.PrimaryStoppedAt == nil {
-		return false
-	}
-	latestStop := roundStopTime(e.fence.PrimaryStoppedAt.AsTime()).Add(e.clockMargin + time.Duration(e.fence.ClockOffsetMs)*time.Millisecond)
-	return slices.ContainsFunc(e.survivors, func(state *failoverpb.NodeState) bool {
-		return state.DiskCurrent && state.RunningUnixNs > latestStop.UnixNano()
-	})
-}
-
 // limitByStopTime returns the highest state that the primary can have reached by the time that it stopped.
 func (e *evidence) limitByStopTime() (*stateLimit, error) {
 	if e.fence.PrimaryStoppedAt == nil {

@@ -14,7 +14,7 @@ import (
 
 // limitFencedSite returns a claim that no storage node of the fenced site activated a state ID above the limit's, or nil.
 func (e *evidence) limitFencedSite() *stateLimit {
-	if !e.survivorsControlMode {
+	if !e.survivorsControlMode || e.mayHaveMoved {
 		return nil
 	}
 	// computeBounds has already returned the errors of both sources.

@@ -61,7 +61,7 @@ func (f *siteFacts) isDamaged(logs []lineage.ReplicaLog) (isDamaged bool) {
 //  3. Later state IDs that are not sync. A majority within the primary site commits these. They are named.
 //  4. Later sync state IDs. They follow a marker that the log lacks, and an async state in which the members may
 //     have changed without this site. They are named unless every store of the site answered with a current disk, and
-//     none has deleted a newer replica; see lacksConsentedMarker.
+//     none has deleted a newer replica; see lacksConsentedMarker and mayBelongToCopies.
 //
 // By the evidence, no write carries a state ID above highestAcked. switchover.go has an exception to group 3.
 // In a damaged shard any write may be unreadable, so every state ID is named.
@@ -75,13 +75,18 @@ func (f *siteFacts) assessShard(logs []lineage.ReplicaLog) (ids []base.StateID, 
 		firstID = base.InitialStateID
 	}
 	for id := range f.stateIDGaps.IterateStateIDs(firstID, f.highestAcked) {
-		isRetained := id <= marker+1 || id.GetMode() == base.ModeSync && id >= f.completeFrom && !f.lacksConsentedMarker(logs) ||
-			f.isConfinedToSurvivors(id)
+		isRetained := id <= marker+1 || f.isConfinedToSurvivors(id) ||
+			id.GetMode() == base.ModeSync && id >= f.completeFrom && !f.lacksConsentedMarker(logs) && !f.mayBelongToCopies(id)
 		if !isRetained || len(logs) == 0 || len(missing) > 0 || f.isDamaged(logs) {
 			ids = append(ids, id)
 		}
 	}
 	return ids, missing
+}
+
+// mayBelongToCopies reports whether copies of the survivors' directories can have run the sync state id in their place.
+func (f *siteFacts) mayBelongToCopies(id base.StateID) bool {
+	return f.mayHaveMoved && id > max(f.active, f.consentedSyncID)
 }
 
 // lacksConsentedMarker reports whether the site has lost its newest replica of a shard: a node consents to a sync state
@@ -189,7 +194,7 @@ func (f *siteFacts) explainDisks() (text string) {
 	}
 }
 
-func collectSiteFacts(view *failover.ClusterView, survivors []failover.NodeResponse, bounds stateBounds) *siteFacts {
+func collectSiteFacts(view *failover.ClusterView, fence *twinkvv1.Fence, survivors []failover.NodeResponse, bounds stateBounds) *siteFacts {
 	facts := &siteFacts{
 		stateBounds: bounds, site: view.GetSecondarySite(), stores: map[base.StoreID]bool{},
 		areDisksAttested: view.AreDisksAttested, stateIDGaps: view.StateIDGaps,
@@ -197,6 +202,7 @@ func collectSiteFacts(view *failover.ClusterView, survivors []failover.NodeRespo
 	if bounds.isMinority { // The site can have had nodes of which no survivor has heard.
 		facts.completeFrom = noBound
 	}
+	dependsOnMoves := fence.GetSiteRestarted() && (bounds.highestAcked > bounds.active || view.AreDisksAttested)
 	for _, node := range survivors {
 		facts.stores[node.GetStore()] = view.IsDiskCurrent(node)
 		if !view.IsDiskCurrent(node) {
@@ -205,7 +211,7 @@ func collectSiteFacts(view *failover.ClusterView, survivors []failover.NodeRespo
 		}
 		if view.IsRolledBack(node) {
 			facts.rolledBackNodes = append(facts.rolledBackNodes, node.Name)
-		} else if !view.IsDiskProven(node) {
+		} else if !view.IsDiskProven(node) || dependsOnMoves && !node.State.Uninterrupted {
 			facts.unverifiedNodes = append(facts.unverifiedNodes, node.Name)
 		}
 		if admissionID := base.StateID(node.State.AdmissionStateId); admissionID != 0 {

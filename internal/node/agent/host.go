@@ -42,6 +42,8 @@ type Identity struct {
 	// IsDiskVerified is set if the disk is known to hold all that earlier processes promised.
 	IsDiskVerified bool
 	IsServing      bool
+	// LocationID is controlpb.DiskReport.LocationId.
+	LocationID uint64
 }
 
 // StoredState is what other parts of a node know of the control state of its generation.

@@ -152,6 +152,9 @@ func (a *Agent) tryPeerAdmission(identity *Identity) error {
 	if err != nil || !a.hasSiteMajorities(identity, a.topology, a.controlCopy.saved) { // Both may have changed.
 		return err
 	}
+	if self := a.topology.FindNode(identity.Node); self != nil && self.HasMovedFrom(identity.LocationID) {
+		return nil // Only the controllers can record a move.
+	}
 	a.options.Logger.Warn("no controller leader answers, so the node serves on the evidence of its peers", "answer_count", len(answers))
 	a.host.ReceiveDiskDirective(&controlpb.DiskDirective{RetiredStores: a.controlCopy.saved.ListRetiredStores()})
 	for _, answer := range answers {

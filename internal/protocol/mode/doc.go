@@ -31,6 +31,7 @@
 //     node. The first entry of a new shard may wait for a minute while no request does, because the first elections can
 //     fill a slow link.
 //   - An operator has started maintenance.
+//   - A moved store waits for its admission; see package admission.
 //
 // If the site was unreachable and has returned, its shards stay blocked until the nodes have reconnected and replicated the
 // waiting writes. The leader gives them 1.65 s beyond the last lease or the last decrease of their number, but extends no

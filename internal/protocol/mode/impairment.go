@@ -40,6 +40,8 @@ func (m *Machine) findImpairment(input *Input) string {
 	case localCount > 0 && !connected:
 		m.unreachableAt = input.Now
 		return "the secondary site is unreachable"
+	case input.HasWaitingMove:
+		return "a store of the secondary site has moved, and too few of its other nodes can record that"
 	case blockedCount > 0:
 		return fmt.Sprintf("%d shards are blocked on the secondary site", blockedCount)
 	case !input.State.Guard.IsManual && m.isAnnounced(input, input.State.ActiveID.GetNextAsync()):

@@ -71,6 +71,8 @@ type Input struct {
 	BarrierNodes []base.NodeID
 	// LaggingCount is the number of shards that no leader reports as current in both sites.
 	LaggingCount int
+	// HasWaitingMove is set if the admission of a moved store needs an async state.
+	HasWaitingMove bool
 }
 
 // Machine is the volatile part of the mode protocol during one controller leader's term.

@@ -39,6 +39,8 @@ type Record struct {
 	isVerified atomic.Bool
 	// runningUnixNs is the last argument of MarkRunning, or zero. A restart keeps it.
 	runningUnixNs atomic.Int64
+	// locationID is the result of ContinueLocation for the disk, or zero.
+	locationID atomic.Uint64
 }
 
 // Map returns the Record in the file at path, which it creates if necessary. The mapping lasts until the
@@ -85,6 +87,15 @@ func (r *Record) GetWitness(diskID uint64) (witness base.Witness, isVerified boo
 	}
 	witness.Incarnation, witness.Sequence = base.IncarnationID(r.incarnation.Load()), base.LogSequence(r.sequence.Load())
 	return witness, r.isVerified.Load()
+}
+
+// ContinueLocation returns the location ID of the last process on the disk with diskID, or else locationID. All directories that
+// share a Record are one location, because it exposes each of them as soon as another one has run. It precedes BeginIncarnation.
+func (r *Record) ContinueLocation(diskID, locationID uint64) uint64 {
+	if r.diskID.Load() != diskID || r.locationID.Load() == 0 {
+		r.locationID.Store(locationID)
+	}
+	return r.locationID.Load()
 }
 
 // BeginIncarnation describes a new process, whose first batch is durable.

@@ -10,6 +10,7 @@ import (
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -22,13 +23,73 @@ func TestPromotionDistrustsOriginalsOfMovedDirectories(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		evidence, syncID := loseMovedDirectories(c, t, nil)
-		for _, options := range []promotion.FenceOptions{evidence, {ClusterName: sim.ClusterName, HighestAckedStateID: syncID}} {
-			report := planPromotion(c, t, options, false)
-			require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
-			require.Contains(t, report.PossiblyMissingStateIds, uint64(syncID))
-			require.Len(t, report.RestartedNodes, 2)
+		byStopTime, syncID := loseMovedDirectories(c, t, c.GetSite(simtest.West), nil)
+		for _, evidence := range []promotion.FenceOptions{byStopTime, {ClusterName: sim.ClusterName}, makeStateEvidence(syncID)} {
+			require.Len(t, requireNamedState(c, t, evidence, syncID).RestartedNodes, 2)
 		}
+	})
+}
+
+// The only node that runs throughout is cut off while the copies run, so it has not seen them.
+func TestIsolatedNodeIsNoWitnessOfCopies(t *testing.T) {
+	t.Parallel()
+	for name, site := range map[string]base.SiteID{"primary": simtest.East, "secondary": simtest.West} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				spare := findSpareNode(c, site)
+				heal := c.Network.Block([]*sim.Process{spare}, c.Processes)
+				_, syncID := loseMovedDirectories(c, t, omitProcess(c.GetSite(simtest.West), spare), spare)
+				heal()
+				requireNamedState(c, t, makeStateEvidence(syncID), syncID)
+			})
+		})
+	}
+}
+
+// The other nodes store the move, so it needs no async state, and they expose the original although they have never heard the copy.
+func TestMoveOfOneDirectoryStaysInSync(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		moved := c.GetLayout(0)[topology.SlotSecondaryVoter]
+		returnToOriginal := moved.MoveDirectory()
+		c.Network.Block([]*sim.Process{moved}, omitProcess(c.GetSite(simtest.West), moved))
+		moved.Start()
+		c.WaitUntil("the admission", 2*time.Second, moved.GetNode().IsServing)
+		c.RunFor(5 * time.Second)
+		require.Equal(t, base.InitialStateID, moved.GetNode().GetIdentity().StateID)
+		c.DestroySite(simtest.East)
+		for _, p := range c.GetSite(simtest.West) {
+			if p.Spec.Role == topology.RoleController {
+				p.HoldDown()
+			}
+		}
+		returnToOriginal()
+		moved.Start()
+		c.RunFor(time.Second)
+		require.Equal(t, []string{moved.Spec.Name}, planPromotion(c, t, makeStateEvidence(1), false).RestartedNodes)
+	})
+}
+
+// The manual policy promises that no async state starts, so the move of a whole site waits for the operator.
+func TestMoveOfSiteUnderManualPolicyNeedsForcedAsync(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, makePolicyOptions(topology.AsyncManual), func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(time.Second)
+		moved := c.GetSiteNodes(simtest.West)
+		for _, p := range moved {
+			p.MoveDirectory()
+		}
+		sim.MakeGroupStart(moved)()
+		c.RunFor(10 * time.Second)
+		require.False(t, moved[0].GetNode().IsServing() || moved[1].GetNode().IsServing())
+		require.True(t, c.GetSummary().GetAsyncBlocked())
+		c.SubmitForce(c.FindLeader(0))
+		c.WaitUntil("the admission", 10*time.Second, moved[0].GetNode().IsServing)
+		c.WaitUntilSettled()
+		runSyncWrite(c, t)
 	})
 }
 
@@ -38,31 +99,91 @@ func TestStoppedPrimaryNodeIsNoWitnessOfCopies(t *testing.T) {
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		spare := findSpareNode(c, simtest.East)
-		watermarkRecord := spare.Watermark
-		spare.HoldDown()
-		_, syncID := loseMovedDirectories(c, t, spare)
-		spare.IsHeldDown, spare.Watermark = false, watermarkRecord // Its host has not rebooted.
+		spare.Kill()
+		_, syncID := loseMovedDirectories(c, t, c.GetSite(simtest.West), spare)
 		spare.Start()
 		c.RunFor(time.Second)
 		require.True(t, spare.GetNode().IsDiskVerified())
-		report := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: syncID}, false)
-		require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
-		require.Contains(t, report.PossiblyMissingStateIds, uint64(syncID))
+		requireNamedState(c, t, makeStateEvidence(syncID), syncID)
 	})
 }
 
-// The only node that runs throughout is cut off while the copies run, so it has not seen them either.
-func TestKnownIssueIsolatedNodeCountsAsWitnessOfCopies(t *testing.T) {
+// The clones have the LocationID of their originals, so the controllers receive the same reports as after a reboot.
+func TestLimitCloneOfMachineCountsAsReboot(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+	simtest.RunScenario(t, makePolicyOptions(topology.AsyncAutomatic), func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		spare := findSpareNode(c, simtest.West)
-		heal := c.Network.Block([]*sim.Process{spare}, c.Processes)
-		_, syncID := loseMovedDirectories(c, t, spare)
-		heal()
-		report := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: syncID}, false)
+		var restorations []func() sim.Backup
+		for _, p := range c.GetSite(simtest.West) {
+			locationID := p.LocationID
+			restorations = append(restorations, p.MoveDirectory())
+			p.LocationID = locationID
+		}
+		sim.MakeGroupStart(c.GetSite(simtest.West))()
+		syncID := runSyncWrite(c, t)
+		c.DestroySite(simtest.East)
+		for _, restoreOriginal := range restorations {
+			restoreOriginal()
+		}
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		sim.MakeGroupStart(c.GetSite(simtest.West))()
+		c.RunFor(time.Second)
+		report := planPromotion(c, t, makeStateEvidence(syncID), false)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.PossibleDataLoss, report.Verdict) })
 	})
+}
+
+// No copy can run after the fence, so a later restart changes no report.
+func TestRestartAfterFenceKeepsBoundOfStates(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, makePolicyOptions(topology.AsyncAutomatic), func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.DestroySite(simtest.East)
+		for range 2 {
+			report := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName}, false)
+			require.Equal(t, []uint64{2}, report.PossiblyMissingStateIds)
+			require.False(t, report.LaterStatesPossiblyMissing)
+			for _, p := range c.GetSite(simtest.West) {
+				p.Kill()
+			}
+			c.RunFor(3 * time.Second)
+			sim.MakeGroupStart(c.GetSite(simtest.West))()
+			c.RunFor(time.Second)
+		}
+	})
+}
+
+func makePolicyOptions(policy topology.AsyncPolicy) sim.Options {
+	options := sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1, Settings: topology.MakeDefaultSettings()}
+	options.Settings.AsyncPolicy = policy
+	return options
+}
+
+// runSyncWrite returns the state ID of the write.
+func runSyncWrite(c *sim.Cluster, t *testing.T) base.StateID {
+	put := c.NewPut(0, 1)
+	c.RunOperations(time.Minute, put)
+	require.Equal(t, base.ModeSync, put.Response.StateID.GetMode())
+	return put.Response.StateID
+}
+
+func makeStateEvidence(id base.StateID) promotion.FenceOptions {
+	return promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: id}
+}
+
+func omitProcess(processes []*sim.Process, omitted *sim.Process) []*sim.Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p *sim.Process) bool { return p == omitted })
+}
+
+// requireNamedState requires a report that names id as possibly missing, by itself or as a later state.
+func requireNamedState(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions, id base.StateID) *twinkvv1.PromotionReport {
+	report := planPromotion(c, t, evidence, false)
+	require.Equal(t, verdict.PossibleDataLoss, report.Verdict)
+	if !report.LaterStatesPossiblyMissing || uint64(id) <= report.HighestAckedStateId {
+		require.Contains(t, report.PossiblyMissingStateIds, uint64(id))
+	}
+	require.Greater(t, report.StateId, uint64(id))
+	return report
 }
 
 // findSpareNode returns a storage node of site that has no replica of shard 0.
@@ -71,67 +192,37 @@ func findSpareNode(c *sim.Cluster, site base.SiteID) *sim.Process {
 	return nodes[slices.IndexFunc(nodes, func(p *sim.Process) bool { return !slices.Contains(layout[:], p) })]
 }
 
-// loseMovedDirectories runs the secondary site on copies of its directories until a write in state syncID. It then destroys the
-// copies and the primary site, and starts the originals. The process excluded, which may be nil, takes no part in the move.
-func loseMovedDirectories(c *sim.Cluster, t *testing.T, excluded *sim.Process) (evidence promotion.FenceOptions, syncID base.StateID) {
+// loseMovedDirectories restarts all processes but excluded, which may be nil, and runs moved on copies of their directories until a write
+// in state syncID. It then destroys the copies and the primary site, and starts the originals.
+func loseMovedDirectories(
+	c *sim.Cluster, t *testing.T, moved []*sim.Process, excluded *sim.Process,
+) (evidence promotion.FenceOptions, syncID base.StateID) {
 	c.RunFor(time.Second)
-	restarted := c.SelectProcesses(func(p *sim.Process) bool { return p != excluded })
-	moved := c.SelectProcesses(func(p *sim.Process) bool { return p != excluded && p.Spec.Site == simtest.West })
+	restarted, voter := omitProcess(c.Processes, excluded), c.GetLayout(0)[topology.SlotSecondaryVoter]
 	for _, p := range restarted {
 		p.Kill()
 	}
-	var restorations []func()
+	var restorations []func() sim.Backup
 	for _, p := range moved {
-		original, watermarkRecord := p.CopyDisk(), p.Watermark
-		p.CutPower() // The copy runs on another host.
-		restorations = append(restorations, func() {
-			p.RestoreDisk(original)
-			p.Watermark = watermarkRecord
-		})
+		restorations = append(restorations, p.MoveDirectory())
 	}
 	sim.MakeGroupStart(restarted)()
-	if excluded == nil {
-		c.WaitUntilSettled()
-	} else { // A cluster with an unreachable node never settles.
-		c.RunFor(5 * time.Second)
+	c.WaitUntil("sync on the copies", time.Minute, func() bool {
+		return voter.GetNode().IsServing() && voter.GetNode().GetIdentity().StateID.GetMode() == base.ModeSync
+	})
+	c.RunFor(2 * time.Second)
+	syncID = runSyncWrite(c, t)
+	for _, p := range omitProcess(c.GetSite(simtest.East), excluded) {
+		p.HoldDown()
 	}
-	simtest.RequireSyncWrite(c, t)
-	evidence = c.DestroySite(simtest.East)
+	evidence = promotion.FenceOptions{ClusterName: sim.ClusterName, PrimaryStoppedAt: c.GetWallTime().Add(time.Nanosecond)}
 	for _, restoreOriginal := range restorations {
 		restoreOriginal()
 	}
 	c.RunFor(2 * sim.MaxRetransmissionTime)
 	sim.MakeGroupStart(moved)()
 	c.RunFor(time.Second)
-	return evidence, c.GetSiteNodes(simtest.West)[0].GetNode().GetIdentity().StateID
-}
-
-// The disks are the same as those of the originals above, until a stop time or the operator rules out copies.
-func TestRestartOfAllSurvivorsNeedsStopTimeOrConfirmation(t *testing.T) {
-	t.Parallel()
-	for name, isFencedFirst := range map[string]bool{"before the fence": false, "after the fence": true} {
-		t.Run(name, func(t *testing.T) {
-			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
-				c.WaitUntilSettled()
-				simtest.RequireSyncWrite(c, t)
-				c.RunFor(time.Second)
-				byStopTime, byStateID := c.DestroySite(simtest.East), promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}
-				c.RunFor(5 * time.Second)
-				if isFencedFirst {
-					require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStateID, false).Verdict)
-				}
-				for _, p := range c.GetSite(simtest.West) {
-					p.Kill()
-				}
-				c.RunFor(3 * time.Second)
-				sim.MakeGroupStart(c.GetSite(simtest.West))()
-				c.RunFor(time.Second)
-				require.Equal(t, isFencedFirst, planPromotion(c, t, byStateID, false).Verdict == verdict.NoDataLoss)
-				require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStateID, true).Verdict)
-				require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, byStopTime, false).Verdict)
-			})
-		})
-	}
+	return evidence, syncID
 }
 
 func planPromotion(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions, areDisksIntact bool) *twinkvv1.PromotionReport {
@@ -142,20 +233,32 @@ func planPromotion(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions
 	return report
 }
 
-// A node cannot tell whether a copy of its directory ran while it was stopped.
-func TestKnownIssueRestartedSurvivorsReportLossInSync(t *testing.T) {
+// No copy can have run without an async state, so the evidence against that state also covers the time of the stop.
+func TestRestartedSurvivorsReportNoLossInSync(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		simtest.RequireSyncWrite(c, t)
-		c.DestroySite(simtest.East)
-		for _, p := range c.GetSite(simtest.West) {
-			p.Kill()
-		}
-		c.RunFor(3 * time.Second)
-		sim.MakeGroupStart(c.GetSite(simtest.West))()
-		c.RunFor(time.Second)
-		report := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName, HighestAckedStateID: 1}, false)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.NoDataLoss, report.Verdict) })
-	})
+	for name, policy := range map[string]topology.AsyncPolicy{"automatic": topology.AsyncAutomatic, "manual": topology.AsyncManual} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, makePolicyOptions(policy), func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				isManual := policy == topology.AsyncManual
+				simtest.RequireSyncWrite(c, t)
+				c.RunFor(time.Second)
+				byStopTime := c.DestroySite(simtest.East)
+				for _, p := range c.GetSite(simtest.West) {
+					p.Kill()
+				}
+				c.RunFor(3 * time.Second)
+				sim.MakeGroupStart(c.GetSite(simtest.West))()
+				c.RunFor(time.Second)
+				withoutEvidence := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName}, false)
+				require.Equal(t, isManual, withoutEvidence.Verdict == verdict.NoDataLoss)
+				require.Equal(t, !isManual, withoutEvidence.LaterStatesPossiblyMissing)
+				for _, evidence := range []promotion.FenceOptions{byStopTime, makeStateEvidence(1)} {
+					report := planPromotion(c, t, evidence, false)
+					require.Equal(t, verdict.NoDataLoss, report.Verdict)
+					require.Empty(t, report.RestartedNodes)
+				}
+			})
+		})
+	}
 }

@@ -163,12 +163,30 @@ func TestPromotionWithoutFlagsConservesMoney(t *testing.T) {
 	})
 }
 
-func TestRefusalAfterRestartOfAllSurvivorsNamesDiskConfirmation(t *testing.T) {
+func TestRestartOfAllSurvivorsKeepsTransactionsWhole(t *testing.T) {
 	runSchedule(t, func(f *fixture) {
 		f.requireApplied(f.startTransfer(f.other, f.third, 30))
 		f.DestroySite(simtest.East)
 		for _, p := range f.GetSite(simtest.West) {
 			p.Kill()
+		}
+		f.RunFor(3 * time.Second)
+		sim.MakeGroupStart(f.GetSite(simtest.West))()
+		f.RunFor(time.Second)
+		_, err := promotion.FencePrimary(f.NewCoordinator(nil), f.MakeClientEvidence())
+		require.NoError(t, err)
+		require.Equal(t, verdict.NoDataLoss, f.promoteSecondary(promotion.PromoteOptions{}, verdict.TransactionsWhole).Verdict)
+		f.requireBalances(100, 70, 130)
+		f.rejoinLostSite()
+	})
+}
+
+func TestRefusalAfterRebootOfAllSurvivorsNamesDiskConfirmation(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		f.requireApplied(f.startTransfer(f.other, f.third, 30))
+		f.DestroySite(simtest.East)
+		for _, p := range f.GetSite(simtest.West) {
+			p.CutPower()
 		}
 		f.RunFor(3 * time.Second)
 		sim.MakeGroupStart(f.GetSite(simtest.West))()
