@@ -41,6 +41,8 @@ type Coordinator struct {
 	Caller Caller
 	// CallArbiter sends request to the arbiter at address, and waits for a bounded time.
 	CallArbiter func(address string, request *arbiterpb.Request) (*arbiterpb.State, error)
+	// IsPortClosed reports whether the host of node refuses connections to its address, so that no process of node runs there.
+	IsPortClosed func(node topology.Node) bool
 	// Seeds are storage nodes to start from. They need only the fields that Caller uses.
 	Seeds []topology.Node
 	// Operator is the name for the report and the audit log.
@@ -62,7 +64,6 @@ type Coordinator struct {
 func (c *Coordinator) ProbeCluster() (*ClusterView, error) {
 	view, probed := newClusterView(), slices.Clone(c.Seeds)
 	var lastError error
-	var emptyNodeNames []string
 	probes := prober{coordinator: c}
 	for targets := c.Seeds; len(targets) > 0; probed = append(probed, targets...) {
 		isSeedRound := view.Topology == nil
@@ -72,7 +73,7 @@ func (c *Coordinator) ProbeCluster() (*ClusterView, error) {
 			}
 			lastError = cmp.Or(reply.Err, lastError)
 			if state := reply.Response.GetState(); state != nil && state.ClusterId == 0 {
-				emptyNodeNames = append(emptyNodeNames, state.Name)
+				view.EmptyNodeNames = append(view.EmptyNodeNames, state.Name)
 			}
 			if err := view.addState(reply.Response.GetState(), reply.sentAt); err != nil && isSeedRound {
 				return nil, err
@@ -83,9 +84,9 @@ func (c *Coordinator) ProbeCluster() (*ClusterView, error) {
 		}
 		targets = view.listUnprobedNodes(probed)
 	}
-	if view.Topology == nil && len(emptyNodeNames) > 0 {
+	if view.Topology == nil && len(view.EmptyNodeNames) > 0 {
 		return nil, errors.Join(fmt.Errorf("%w with its data (endpoint count=%d): the data directories of %s are empty",
-			ErrUnreachable, len(c.Seeds), strings.Join(emptyNodeNames, ", ")), lastError)
+			ErrUnreachable, len(c.Seeds), strings.Join(view.EmptyNodeNames, ", ")), lastError)
 	}
 	if view.Topology == nil {
 		return nil, errors.Join(fmt.Errorf("%w (endpoint count=%d)", ErrUnreachable, len(c.Seeds)), lastError)

@@ -216,7 +216,7 @@ func (n *Node) runTick() {
 	n.partition.RunTick(isFailingOver, n.peers.detector.IsStarved())
 	n.advanceStop()
 	n.maintainLog()
-	n.recovery.SaveLayouts(n.now)
+	n.recovery.SaveLayouts(n.now, n.agent.GetSavedTopologyVersion())
 	for _, shard := range n.partition.ListShardsWithoutIntactReplica() {
 		if n.agent.GetLeaderSummary().GetAwaitingRejoin() {
 			n.recovery.AmendForDamage(n.identity.Generation, shard, n.environment.GetWallTime())

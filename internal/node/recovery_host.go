@@ -69,6 +69,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		MaxClusterVersion: uint32(n.options.Versions.Max), AdmittedStores: n.agent.ListAdmittedStores(),
 		Uninterrupted: n.isUninterrupted(), LocationId: n.verification.locationID,
 	}
+	state.CopyVersion, state.MinQuorumSizes = n.agent.GetMinQuorumSizes()
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{
 			StateId:     uint64(lease.StateID),

@@ -46,8 +46,16 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 ## What a model-run independent test found
 
 - **A regression, fixed.** A node that restarted without controllers had no quorum size, so four of six running nodes stopped serving. It now takes the largest one of its peers, each of which could serve with that size itself (`TestRestartedNodesLearnQuorumSizeFromPeers`).
-- **Open.** The size is that of a node's last grant. Two of three primary nodes that were isolated during a link outage still serve after the link has returned (`TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize`).
-  The controllers could store the size that each node last got, and `dr recover` could then ask for a separate confirmation. That was not tried.
+- **Fixed by a refusal.** The size is that of a node's last grant. Two of three primary nodes that were isolated during a link outage still served after the link had returned, as two of eight running nodes.
+
+## The stored quorum size
+
+Those two nodes are in history B above, so no rule of theirs can stop them without stopping a site that runs alone and loses its controllers. A fixed size of half of all nodes, or a time limit on a reduced size, would do just that.
+So the command must know. The controllers store a lower bound of each node's size: a lower size is committed before it is granted, and a higher one after the node has acknowledged it.
+`dr recover` and `dr import` count the dead nodes whose ports are not closed. If these reach the bound of one of them, the command refuses before the retirement, until `--confirm-powered-off` (`TestRecoveryRefusesMinorityWithEarlierQuorumSize`).
+That also covers a hidden majority. `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
+
+It costs one controller commit and one control copy whenever half of the number of running nodes changes, and a second run of the command after most running machines have lost power.
 
 ## Cost
 

@@ -133,6 +133,8 @@ func explainRecoveryError(err error) error {
 		return fmt.Errorf("%w\nThe shards keep their removed writes. Once the cause is fixed, export them with 'twinkv dr reconcile removed'", err)
 	case errors.Is(err, shardrecovery.ErrLogDisconnected):
 		return fmt.Errorf("%w\nStart a dead node or run 'twinkv dr import' on its disk, if either is possible. Otherwise pass --confirm-data-loss CLUSTER_NAME", err)
+	case errors.Is(err, shardrecovery.ErrDeadNodesMayServe):
+		return fmt.Errorf("%w\nCut their power or their whole network, and then pass --confirm-powered-off CLUSTER_NAME", err)
 	case errors.Is(err, shardrecovery.ErrLinkNeeded):
 		return fmt.Errorf("%w\nThe cluster continues by itself; 'twinkv status' shows what it waits for", err)
 	case errors.Is(err, shardrecovery.ErrCopiesIncomplete):

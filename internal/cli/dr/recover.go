@@ -30,6 +30,8 @@ func addRecoverFlags(command *cobra.Command, globals *cmdutil.Globals, options *
 	flags.addOperatorFlag(command)
 	command.Flags().StringSliceVar(&options.DeadNodes, "dead-nodes", nil, "storage nodes or sites that never return, separated by commas")
 	command.Flags().StringVar(&options.ClusterName, "confirm-nodes-dead", "", "the cluster's name, to confirm that no client can reach those nodes")
+	command.Flags().StringVar(&options.ConfirmPoweredOff, "confirm-powered-off", "",
+		"the cluster's name, to confirm that the machines of those nodes are off, if they are enough to serve by themselves")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "print the report and change nothing")
 	_ = command.MarkFlagRequired("confirm-nodes-dead") // It fails only for an unknown flag.
 	options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) error {

@@ -271,9 +271,11 @@ type Report struct {
 	// All that the process knows. Only one report in timing.RevocationReportInterval has them.
 	RevokedNames []string `protobuf:"bytes,261,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// The node's monotonic clock, which requests a ServingLease. Zero before cluster version 6.
-	SentInstant   int64 `protobuf:"varint,270,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentInstant int64 `protobuf:"varint,270,opt,name=sent_instant,json=sentInstant,proto3" json:"sent_instant,omitempty"`
+	// The report_instant of the last ServingLease that this process has received, or zero.
+	GrantedInstant int64 `protobuf:"varint,271,opt,name=granted_instant,json=grantedInstant,proto3" json:"granted_instant,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -519,6 +521,13 @@ func (x *Report) GetRevokedNames() []string {
 func (x *Report) GetSentInstant() int64 {
 	if x != nil {
 		return x.SentInstant
+	}
+	return 0
+}
+
+func (x *Report) GetGrantedInstant() int64 {
+	if x != nil {
+		return x.GrantedInstant
 	}
 	return 0
 }
@@ -3215,7 +3224,7 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\n" +
 	"path_probe\x18\x1e \x01(\v2\x19.twinkv.control.PathProbeR\tpathProbe\x12K\n" +
 	"\x11path_check_result\x18\x1f \x01(\v2\x1f.twinkv.control.PathCheckResultR\x0fpathCheckResult\x12#\n" +
-	"\rrevoked_names\x18( \x03(\tR\frevokedNames\"\xa7\n" +
+	"\rrevoked_names\x18( \x03(\tR\frevokedNames\"\xd1\n" +
 	"\n" +
 	"\x06Report\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x1a\n" +
@@ -3254,7 +3263,8 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x11other_set_version\x18\xe9\x01 \x01(\x04R\x0fotherSetVersion\x127\n" +
 	"\x17stored_settings_version\x18\x84\x02 \x01(\x04R\x15storedSettingsVersion\x12$\n" +
 	"\rrevoked_names\x18\x85\x02 \x03(\tR\frevokedNames\x12\"\n" +
-	"\fsent_instant\x18\x8e\x02 \x01(\x03R\vsentInstant\"V\n" +
+	"\fsent_instant\x18\x8e\x02 \x01(\x03R\vsentInstant\x12(\n" +
+	"\x0fgranted_instant\x18\x8f\x02 \x01(\x03R\x0egrantedInstant\"V\n" +
 	"\fServingLease\x12%\n" +
 	"\x0ereport_instant\x18\x01 \x01(\x03R\rreportInstant\x12\x1f\n" +
 	"\vquorum_size\x18\x02 \x01(\rR\n" +

@@ -568,7 +568,9 @@ type NodeRecord struct {
 	// The DiskReport.location_id of the current disk, or zero if it is unknown. It is written from cluster version 6 on.
 	LocationId uint64 `protobuf:"fixed64,280,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
 	// The state in which location_id last changed, until a process at that location is admitted. Otherwise zero.
-	MoveStateId   uint64 `protobuf:"varint,281,opt,name=move_state_id,json=moveStateId,proto3" json:"move_state_id,omitempty"`
+	MoveStateId uint64 `protobuf:"varint,281,opt,name=move_state_id,json=moveStateId,proto3" json:"move_state_id,omitempty"`
+	// The lowest ServingLease.quorum_size that the node can be using. It is zero until the first one is granted.
+	MinQuorumSize uint32 `protobuf:"varint,282,opt,name=min_quorum_size,json=minQuorumSize,proto3" json:"min_quorum_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +706,13 @@ func (x *NodeRecord) GetLocationId() uint64 {
 func (x *NodeRecord) GetMoveStateId() uint64 {
 	if x != nil {
 		return x.MoveStateId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetMinQuorumSize() uint32 {
+	if x != nil {
+		return x.MinQuorumSize
 	}
 	return 0
 }
@@ -1582,7 +1591,7 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12(\n" +
 	"\x10removed_state_id\x18F \x01(\x04R\x0eremovedStateId\x12+\n" +
 	"\x11promotable_serial\x18G \x01(\rR\x10promotableSerial\x12*\n" +
-	"\x11moved_location_id\x18H \x01(\x06R\x0fmovedLocationId\"\x89\x05\n" +
+	"\x11moved_location_id\x18H \x01(\x06R\x0fmovedLocationId\"\xb2\x05\n" +
 	"\n" +
 	"NodeRecord\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.twinkv.control.NodeR\x04node\x12\x17\n" +
@@ -1600,7 +1609,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\x0fremoval_pending\x18\xae\x01 \x01(\bR\x0eremovalPending\x12 \n" +
 	"\vlocation_id\x18\x98\x02 \x01(\x06R\n" +
 	"locationId\x12#\n" +
-	"\rmove_state_id\x18\x99\x02 \x01(\x04R\vmoveStateId\"\xab\x01\n" +
+	"\rmove_state_id\x18\x99\x02 \x01(\x04R\vmoveStateId\x12'\n" +
+	"\x0fmin_quorum_size\x18\x9a\x02 \x01(\rR\rminQuorumSize\"\xab\x01\n" +
 	"\aWitness\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\x06R\x06diskId\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\rR\x05store\x12 \n" +

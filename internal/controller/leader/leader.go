@@ -210,7 +210,7 @@ func (l *Leader) decideChange() *controlpb.Change {
 		l.decideOperation, l.roster.DecideFencedMembership, l.gate.DecideAdmissions,
 		l.roster.DecidePendingRemovals, l.roster.DecideRelocations, l.roster.DecideRemovedStates, l.gate.DecideRetirements,
 		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) },
-		func() *controlpb.Change { return l.moves.DecideMoves(l.readyAt, l.switchover.BlocksMoves) }, l.gate.DecideWitnesses,
+		func() *controlpb.Change { return l.moves.DecideMoves(l.readyAt, l.switchover.BlocksMoves) }, l.decideQuorumSizes, l.gate.DecideWitnesses,
 	}
 	if l.state.IsFenced() {
 		deciders = []func() *controlpb.Change{l.decideOperation}

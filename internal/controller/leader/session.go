@@ -9,7 +9,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller/session"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/mode"
@@ -26,15 +25,7 @@ func (l *Leader) ReceiveReport(now env.Instant, node *topology.Node, header *wir
 	if s.IsAdmitted {
 		l.observeAdmittedReport(node, s)
 	}
-	l.sendDirective(node, &controlpb.Directive{ServingLease: l.grantServingLease(s)}, header.Incarnation)
-}
-
-// grantServingLease answers the last report of s. It returns nil if this or a later leader may have retired that store.
-func (l *Leader) grantServingLease(s *session.Session) *controlpb.ServingLease {
-	if !s.IsAdmitted || s.Report.SentInstant == 0 || !l.group.IsConfirmedAfter(l.now.Add(-timing.LeadershipConfirmationTimeout)) {
-		return nil
-	}
-	return &controlpb.ServingLease{ReportInstant: s.Report.SentInstant, QuorumSize: uint32(l.sessions.CountRunningNodes()/2 + 1)}
+	l.sendDirective(node, &controlpb.Directive{ServingLease: l.grantServingLease(node, s)}, header.Incarnation)
 }
 
 // refreshAdmitted recomputes s.IsAdmitted, so that the reports of a replaced disk never count.

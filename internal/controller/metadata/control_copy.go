@@ -40,7 +40,7 @@ func (s *State) buildCopy() *controlpb.ClusterState {
 				},
 				DiskId: record.DiskId, StoreSerialUnused: record.StoreSerialUnused, Retired: record.Retired, ReservedEpoch: record.ReservedEpoch,
 				UnconfirmedRetirementId: record.UnconfirmedRetirementId, ConfirmedRetiredStore: record.ConfirmedRetiredStore,
-				LocationId: record.LocationId, MoveStateId: record.MoveStateId,
+				LocationId: record.LocationId, MoveStateId: record.MoveStateId, MinQuorumSize: record.MinQuorumSize,
 			})
 		}
 	}

@@ -45,6 +45,10 @@ type Session struct {
 	// Handovers are the recent reports that had more leaders than the following one.
 	Handovers []clusterstatus.Handover
 
+	// QuorumSize is that of the last serving lease of this process. It was first granted to the report with SentInstant QuorumSizeSince.
+	QuorumSize      uint32
+	QuorumSizeSince int64
+
 	// RecoveredCount is the received length of the process's list of shards that are recovered in state RecoveredID.
 	RecoveredID    base.StateID
 	RecoveredCount uint32
@@ -149,7 +153,7 @@ func (t *Table) RecordReport(s *Session, header *wire.Header, report *controlpb.
 	}
 	if header.Incarnation != s.Header.Incarnation {
 		s.RecoveredID, s.TopologySentAt, s.SummarySentAt = 0, 0, 0
-		s.Conditions, s.StartedAt = nil, t.now
+		s.Conditions, s.StartedAt, s.QuorumSize = nil, t.now, 0
 	}
 	if conditions := report.Load.GetConditions(); conditions.GetVersion() > s.Conditions.GetVersion() {
 		s.Conditions = conditions

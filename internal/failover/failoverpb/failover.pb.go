@@ -1933,9 +1933,12 @@ type NodeState struct {
 	// Whether the host has run the node since it last served, except for brief restarts.
 	Uninterrupted bool `protobuf:"varint,270,opt,name=uninterrupted,proto3" json:"uninterrupted,omitempty"`
 	// The DiskReport.location_id of the process.
-	LocationId    uint64 `protobuf:"fixed64,272,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LocationId uint64 `protobuf:"fixed64,272,opt,name=location_id,json=locationId,proto3" json:"location_id,omitempty"`
+	// The version of the node's copy of the controllers' state, and the nonzero min_quorum_size of each node ID in it.
+	CopyVersion    uint64            `protobuf:"varint,273,opt,name=copy_version,json=copyVersion,proto3" json:"copy_version,omitempty"`
+	MinQuorumSizes map[uint32]uint32 `protobuf:"bytes,274,rep,name=min_quorum_sizes,json=minQuorumSizes,proto3" json:"min_quorum_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -2225,6 +2228,20 @@ func (x *NodeState) GetLocationId() uint64 {
 		return x.LocationId
 	}
 	return 0
+}
+
+func (x *NodeState) GetCopyVersion() uint64 {
+	if x != nil {
+		return x.CopyVersion
+	}
+	return 0
+}
+
+func (x *NodeState) GetMinQuorumSizes() map[uint32]uint32 {
+	if x != nil {
+		return x.MinQuorumSizes
+	}
+	return nil
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2956,7 +2973,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
 	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettled\x120\n" +
 	"\x14open_requests_listed\x18R \x01(\bR\x12openRequestsListed\x12(\n" +
-	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xb4\f\n" +
+	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xf6\r\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -3003,7 +3020,12 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x0fadmitted_stores\x18\xc8\x01 \x03(\rR\x0eadmittedStores\x12%\n" +
 	"\runinterrupted\x18\x8e\x02 \x01(\bR\runinterrupted\x12 \n" +
 	"\vlocation_id\x18\x90\x02 \x01(\x06R\n" +
-	"locationId\"\xe8\x01\n" +
+	"locationId\x12\"\n" +
+	"\fcopy_version\x18\x91\x02 \x01(\x04R\vcopyVersion\x12Y\n" +
+	"\x10min_quorum_sizes\x18\x92\x02 \x03(\v2..twinkv.recovery.NodeState.MinQuorumSizesEntryR\x0eminQuorumSizes\x1aA\n" +
+	"\x13MinQuorumSizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x05Lease\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\x04R\astateId\x12=\n" +
 	"\frequested_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\vrequestedAt\x126\n" +
@@ -3071,7 +3093,7 @@ func file_internal_failover_failoverpb_failover_proto_rawDescGZIP() []byte {
 	return file_internal_failover_failoverpb_failover_proto_rawDescData
 }
 
-var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_failover_failoverpb_failover_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*Request)(nil),                    // 0: twinkv.recovery.Request
 	(*RequestPart)(nil),                // 1: twinkv.recovery.RequestPart
@@ -3103,51 +3125,52 @@ var file_internal_failover_failoverpb_failover_proto_goTypes = []any{
 	(*ParticipantRecord)(nil),          // 27: twinkv.recovery.ParticipantRecord
 	(*ClientState)(nil),                // 28: twinkv.recovery.ClientState
 	nil,                                // 29: twinkv.recovery.UnerasedReplicas.SerialsEntry
-	(*v1.Fence)(nil),                   // 30: twinkv.v1.Fence
-	(*controlpb.PromotionRecord)(nil),  // 31: twinkv.control.PromotionRecord
-	(*ReadChanges)(nil),                // 32: twinkv.recovery.ReadChanges
-	(*ReadRemovedWrites)(nil),          // 33: twinkv.recovery.ReadRemovedWrites
-	(*SecondVoters)(nil),               // 34: twinkv.recovery.SecondVoters
-	(*controlpb.Witness)(nil),          // 35: twinkv.control.Witness
-	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
-	(*ChangePage)(nil),                 // 37: twinkv.recovery.ChangePage
-	(*RemovedWrites)(nil),              // 38: twinkv.recovery.RemovedWrites
-	(*v1.NodeSpec)(nil),                // 39: twinkv.v1.NodeSpec
-	(*controlpb.MembershipRecord)(nil), // 40: twinkv.control.MembershipRecord
-	(*controlpb.NodeSet)(nil),          // 41: twinkv.control.NodeSet
-	(*v1.PromotionReport)(nil),         // 42: twinkv.v1.PromotionReport
-	(*Undo)(nil),                       // 43: twinkv.recovery.Undo
+	nil,                                // 30: twinkv.recovery.NodeState.MinQuorumSizesEntry
+	(*v1.Fence)(nil),                   // 31: twinkv.v1.Fence
+	(*controlpb.PromotionRecord)(nil),  // 32: twinkv.control.PromotionRecord
+	(*ReadChanges)(nil),                // 33: twinkv.recovery.ReadChanges
+	(*ReadRemovedWrites)(nil),          // 34: twinkv.recovery.ReadRemovedWrites
+	(*SecondVoters)(nil),               // 35: twinkv.recovery.SecondVoters
+	(*controlpb.Witness)(nil),          // 36: twinkv.control.Witness
+	(*timestamppb.Timestamp)(nil),      // 37: google.protobuf.Timestamp
+	(*ChangePage)(nil),                 // 38: twinkv.recovery.ChangePage
+	(*RemovedWrites)(nil),              // 39: twinkv.recovery.RemovedWrites
+	(*v1.NodeSpec)(nil),                // 40: twinkv.v1.NodeSpec
+	(*controlpb.MembershipRecord)(nil), // 41: twinkv.control.MembershipRecord
+	(*controlpb.NodeSet)(nil),          // 42: twinkv.control.NodeSet
+	(*v1.PromotionReport)(nil),         // 43: twinkv.v1.PromotionReport
+	(*Undo)(nil),                       // 44: twinkv.recovery.Undo
 }
 var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
-	30, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
+	31, // 0: twinkv.recovery.Request.fence:type_name -> twinkv.v1.Fence
 	2,  // 1: twinkv.recovery.Request.prepare:type_name -> twinkv.recovery.Prepare
 	23, // 2: twinkv.recovery.Request.accept:type_name -> twinkv.recovery.Proposal
 	23, // 3: twinkv.recovery.Request.activate:type_name -> twinkv.recovery.Proposal
 	5,  // 4: twinkv.recovery.Request.read:type_name -> twinkv.recovery.Read
 	26, // 5: twinkv.recovery.Request.force:type_name -> twinkv.recovery.Choices
-	31, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
+	32, // 6: twinkv.recovery.Request.amend:type_name -> twinkv.control.PromotionRecord
 	4,  // 7: twinkv.recovery.Request.import:type_name -> twinkv.recovery.ImportChunk
 	3,  // 8: twinkv.recovery.Request.observe:type_name -> twinkv.recovery.PrimaryObservation
 	17, // 9: twinkv.recovery.Request.survey:type_name -> twinkv.recovery.Survey
-	32, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
-	33, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
+	33, // 10: twinkv.recovery.Request.read_changes:type_name -> twinkv.recovery.ReadChanges
+	34, // 11: twinkv.recovery.Request.read_removed_writes:type_name -> twinkv.recovery.ReadRemovedWrites
 	10, // 12: twinkv.recovery.Request.reapply:type_name -> twinkv.recovery.Reapply
 	1,  // 13: twinkv.recovery.Request.part:type_name -> twinkv.recovery.RequestPart
-	31, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
-	34, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
-	35, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
-	30, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
-	36, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
+	32, // 14: twinkv.recovery.Request.forward_record:type_name -> twinkv.control.PromotionRecord
+	35, // 15: twinkv.recovery.Request.second_voters:type_name -> twinkv.recovery.SecondVoters
+	36, // 16: twinkv.recovery.Request.witnesses:type_name -> twinkv.control.Witness
+	31, // 17: twinkv.recovery.Prepare.fence:type_name -> twinkv.v1.Fence
+	37, // 18: twinkv.recovery.PrimaryObservation.serving_at:type_name -> google.protobuf.Timestamp
 	21, // 19: twinkv.recovery.Response.state:type_name -> twinkv.recovery.NodeState
 	23, // 20: twinkv.recovery.Response.proposal:type_name -> twinkv.recovery.Proposal
 	18, // 21: twinkv.recovery.Response.survey:type_name -> twinkv.recovery.SurveyResult
-	37, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
-	38, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
+	38, // 22: twinkv.recovery.Response.changes:type_name -> twinkv.recovery.ChangePage
+	39, // 23: twinkv.recovery.Response.removed_writes:type_name -> twinkv.recovery.RemovedWrites
 	14, // 24: twinkv.recovery.Response.reapplied:type_name -> twinkv.recovery.ReapplyResult
 	6,  // 25: twinkv.recovery.Response.log_starts:type_name -> twinkv.recovery.LogStart
 	9,  // 26: twinkv.recovery.Response.layouts:type_name -> twinkv.recovery.KnownLayouts
 	8,  // 27: twinkv.recovery.Response.unerased:type_name -> twinkv.recovery.UnerasedReplicas
-	31, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
+	32, // 28: twinkv.recovery.Response.committed_record:type_name -> twinkv.control.PromotionRecord
 	29, // 29: twinkv.recovery.UnerasedReplicas.serials:type_name -> twinkv.recovery.UnerasedReplicas.SerialsEntry
 	11, // 30: twinkv.recovery.Reapply.commands:type_name -> twinkv.recovery.ShardCommand
 	13, // 31: twinkv.recovery.ShardCommand.read:type_name -> twinkv.recovery.ShardRead
@@ -3156,31 +3179,32 @@ var file_internal_failover_failoverpb_failover_proto_depIdxs = []int32{
 	16, // 34: twinkv.recovery.CommandResult.keys:type_name -> twinkv.recovery.ListedKey
 	20, // 35: twinkv.recovery.SurveyResult.replicas:type_name -> twinkv.recovery.ReplicaEpochs
 	19, // 36: twinkv.recovery.SurveyResult.empty_replicas:type_name -> twinkv.recovery.EmptyReplica
-	39, // 37: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
+	40, // 37: twinkv.recovery.NodeState.relocation:type_name -> twinkv.v1.NodeSpec
 	22, // 38: twinkv.recovery.NodeState.lease:type_name -> twinkv.recovery.Lease
-	30, // 39: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
-	40, // 40: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
-	41, // 41: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
-	35, // 42: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
+	31, // 39: twinkv.recovery.NodeState.fence:type_name -> twinkv.v1.Fence
+	41, // 40: twinkv.recovery.NodeState.membership:type_name -> twinkv.control.MembershipRecord
+	42, // 41: twinkv.recovery.NodeState.site_set:type_name -> twinkv.control.NodeSet
+	36, // 42: twinkv.recovery.NodeState.witnesses:type_name -> twinkv.control.Witness
 	3,  // 43: twinkv.recovery.NodeState.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	31, // 44: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
-	36, // 45: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
-	36, // 46: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
-	40, // 47: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
-	26, // 48: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
-	42, // 49: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
-	25, // 50: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
-	43, // 51: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
-	30, // 52: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
-	28, // 53: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
-	3,  // 54: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
-	0,  // 55: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
-	7,  // 56: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
-	56, // [56:57] is the sub-list for method output_type
-	55, // [55:56] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	32, // 44: twinkv.recovery.NodeState.promotion:type_name -> twinkv.control.PromotionRecord
+	30, // 45: twinkv.recovery.NodeState.min_quorum_sizes:type_name -> twinkv.recovery.NodeState.MinQuorumSizesEntry
+	37, // 46: twinkv.recovery.Lease.requested_at:type_name -> google.protobuf.Timestamp
+	37, // 47: twinkv.recovery.Lease.deadline:type_name -> google.protobuf.Timestamp
+	41, // 48: twinkv.recovery.Plan.membership:type_name -> twinkv.control.MembershipRecord
+	26, // 49: twinkv.recovery.Plan.choices:type_name -> twinkv.recovery.Choices
+	43, // 50: twinkv.recovery.Plan.report:type_name -> twinkv.v1.PromotionReport
+	25, // 51: twinkv.recovery.Plan.retained_snapshots:type_name -> twinkv.recovery.RetainedSnapshots
+	44, // 52: twinkv.recovery.Choices.undos:type_name -> twinkv.recovery.Undo
+	31, // 53: twinkv.recovery.ParticipantRecord.fence:type_name -> twinkv.v1.Fence
+	28, // 54: twinkv.recovery.ParticipantRecord.client_states:type_name -> twinkv.recovery.ClientState
+	3,  // 55: twinkv.recovery.ParticipantRecord.primary_observation:type_name -> twinkv.recovery.PrimaryObservation
+	0,  // 56: twinkv.recovery.Recovery.Execute:input_type -> twinkv.recovery.Request
+	7,  // 57: twinkv.recovery.Recovery.Execute:output_type -> twinkv.recovery.Response
+	57, // [57:58] is the sub-list for method output_type
+	56, // [56:57] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_failover_failoverpb_failover_proto_init() }
@@ -3215,7 +3239,7 @@ func file_internal_failover_failoverpb_failover_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_failover_failoverpb_failover_proto_rawDesc), len(file_internal_failover_failoverpb_failover_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,7 +1,6 @@
 package participant
 
 import (
-	"bytes"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,11 +28,12 @@ type layoutRecorder struct {
 	nextSaveAt     env.Instant
 }
 
-// SaveLayouts stores the layouts if they have changed. The host calls it periodically.
-func (p *Participant) SaveLayouts(now env.Instant) {
-	if r := &p.layouts; r.current != r.saved && now >= r.nextSaveAt {
+// SaveLayouts stores the layouts of a new topology version, at once if they are older than the stored node table of tableVersion.
+// The host calls it periodically.
+func (p *Participant) SaveLayouts(now env.Instant, tableVersion uint64) {
+	if r := &p.layouts; r.current != r.saved && (now >= r.nextSaveAt || r.saved.Version < tableVersion) {
 		stored, next := p.loadLayouts(), p.describeLayouts()
-		if stored.Generation != next.Generation || !bytes.Equal(stored.Layouts, next.Layouts) {
+		if stored.Generation != next.Generation || stored.TopologyVersion != next.TopologyVersion {
 			p.host.SaveRecord(layoutsKey, controlpb.Marshal(next), nil)
 		}
 		r.saved, r.nextSaveAt = r.current, now.Add(layoutSaveInterval)

@@ -26,6 +26,8 @@ type RecoverOptions struct {
 	// ConfirmDataLoss is the cluster's name, to proceed despite ErrLogDisconnected, or to import shards of which only a minority
 	// of the voters was read, or whose undo is held.
 	ConfirmDataLoss string
+	// ConfirmPoweredOff is the cluster's name, to proceed despite ErrDeadNodesMayServe.
+	ConfirmPoweredOff string
 	// RetireNodes sends request to the controller, which then rejects the current disks of those nodes for good.
 	RetireNodes func(request *twinkvv1.RetireNodesRequest) error
 	// PlaceShards sends request to the controller, which refuses to place a shard that another node is importing.
@@ -49,7 +51,7 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 		return nil, err
 	}
 	if deadNodes := survey.deadNodes; !options.DryRun && len(report.Shards) > 0 {
-		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
+		if err := retireDeadNodes(c, survey.view, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
 		// The survivors have started repairs meanwhile. completeness still holds, because a retired store learns no later state.
@@ -150,7 +152,10 @@ func surveyShards(c *failover.Coordinator, options RecoverOptions) (*shardSurvey
 }
 
 // retireDeadNodes returns once the serving leases have ended, also those of nodes that were removed or retired earlier.
-func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
+func retireDeadNodes(c *failover.Coordinator, view *failover.ClusterView, options RecoverOptions, names []string, reason string) error {
+	if err := checkLeaseQuorum(c, view, options, names); err != nil {
+		return err
+	}
 	if len(names) > 0 {
 		reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
 		err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})

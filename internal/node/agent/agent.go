@@ -81,6 +81,7 @@ type Agent struct {
 	storedClusterVersion uint32
 	// unsyncedMembershipCount is the number of saved memberships that are not durable yet.
 	unsyncedMembershipCount int
+	savedTopologyVersion    uint64
 
 	// appliedPromotion is the last promotion that the node took part in, or nil.
 	appliedPromotion *Promotion

@@ -44,6 +44,18 @@ func (a *Agent) ListAdmittedStores() (stores []uint32) {
 	return stores
 }
 
+// GetMinQuorumSizes returns the version of the saved copy of the current generation, and its nonzero sizes by node ID.
+func (a *Agent) GetMinQuorumSizes() (copyVersion uint64, sizes map[uint32]uint32) {
+	saved := selectGeneration(a.controlCopy.saved, a.host.GetIdentity().Generation)
+	sizes = map[uint32]uint32{}
+	for _, record := range saved.GetNodes() {
+		if record.MinQuorumSize != 0 {
+			sizes[record.Node.Spec.Id] = record.MinQuorumSize
+		}
+	}
+	return saved.GetCopyVersion(), sizes
+}
+
 // isFromReplacedGroup reports whether `dr recover-controllers` has replaced the sender of a directive with term.
 func (a *Agent) isFromReplacedGroup(header *wire.Header, term uint64) bool {
 	return base.Term(term).GetRecoveryNumber() < selectGeneration(a.controlCopy.saved, header.Generation).GetRecoveryNumber()
@@ -60,8 +72,15 @@ func (a *Agent) answerQuery(header *wire.Header, identity *Identity, query *cont
 	answer.DiskIntact, answer.Informed = isAdmitted || identity.IsDiskVerified, isAdmitted && identity.IsServing && !a.hasPaused()
 	answer.RevokedNames = a.settings.RevokedNames.List()
 	answer.ServingLeaseNs, answer.QuorumSize = int64(a.lease.getGrantedDuration(a.environment.GetInstant())), uint32(a.lease.quorumSize)
+	if !answer.HasLayouts {
+		// Each change of the node table is stored before later layouts, so the two are the whole topology of the layouts' version.
+		if stored := a.host.DescribeStoredState(); stored.LayoutsVersion >= a.topology.Version {
+			answer.HasLayouts, answer.TopologyVersion = true, stored.LayoutsVersion
+		}
+	}
 	if query.WithDetails {
 		stored, membership := a.host.DescribeStoredState(), a.encodeMembership()
+		membership.Topology.Version = answer.TopologyVersion
 		membership.Topology.Layouts = &controlpb.LayoutChanges{Layouts: stored.Layouts}
 		answer.Details = &controlpb.StateDetails{
 			Membership: membership, LayoutsVersion: stored.LayoutsVersion, Copy: selectGeneration(a.controlCopy.saved, identity.Generation),

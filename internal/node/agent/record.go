@@ -81,6 +81,9 @@ func (a *Agent) GetMembership() (current *topology.Topology, shardCount int, sec
 // GetSiteSet returns the node set of GetMembership with its version and guard, or nil. The caller must not modify it.
 func (a *Agent) GetSiteSet() *controlpb.NodeSet { return a.record.Set }
 
+// GetSavedTopologyVersion returns that of the last node table that this process has saved, or zero.
+func (a *Agent) GetSavedTopologyVersion() uint64 { return a.savedTopologyVersion }
+
 // GetSettings returns the last known settings.
 func (a *Agent) GetSettings() topology.Settings { return a.settings }
 
@@ -132,6 +135,7 @@ func (a *Agent) encodeMembership() *controlpb.MembershipRecord {
 
 func (a *Agent) saveMembership() {
 	clusterVersion := a.topology.ClusterVersion
+	a.savedTopologyVersion = a.topology.Version
 	a.unsyncedMembershipCount++
 	a.host.SaveRecord(membershipRecordKey, controlpb.Marshal(a.encodeMembership()), func() {
 		a.storedClusterVersion = uint32(clusterVersion)

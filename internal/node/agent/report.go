@@ -53,7 +53,7 @@ func (a *Agent) sendReport(now env.Instant) time.Duration {
 	report.Disk = a.host.MakeDiskReport()
 	if report.Admitted {
 		if a.usesServingLease() {
-			report.SentInstant = int64(now)
+			report.SentInstant, report.GrantedInstant = int64(now), int64(a.lease.grantedInstant)
 		}
 		shards := a.host.CollectReport()
 		report.Load = a.summarizeLoad(now, &shards)

@@ -17,12 +17,15 @@ import (
 //   - The controller leader, with each answer to a report.
 //   - A peer that has such a lease, and knows of no retirement. It passes on only the remaining duration.
 //   - More than half of the storage nodes that the controllers last heard, if none knows of a retirement. This keeps a
-//     cluster without controllers serving, and so also retired nodes that are such a majority by themselves.
+//     cluster without controllers serving. The controllers store that number, and a recovery refuses to retire so many nodes
+//     unless they are known to be stopped.
 
 // servingLease is the state of that lease.
 type servingLease struct {
 	// expiresAt is the end of the lease from any source, and grantExpiresAt that of the controller leader's last grant.
 	expiresAt, grantExpiresAt env.Instant
+	// grantedInstant is the report that this grant has answered.
+	grantedInstant env.Instant
 	// quorumSize is that of the last grant. A process that has had none takes the largest one of its peers, and has zero until then.
 	quorumSize int
 }
@@ -50,6 +53,7 @@ func (a *Agent) receiveServingLease(grant *controlpb.ServingLease) {
 		return
 	}
 	a.lease.grantExpiresAt, a.lease.quorumSize = deadline, int(grant.QuorumSize)
+	a.lease.grantedInstant = env.Instant(grant.ReportInstant)
 	a.lease.extendUntil(deadline)
 	a.publishServingDeadline()
 }

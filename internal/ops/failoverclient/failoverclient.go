@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
+	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
@@ -46,10 +48,22 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
 		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}
+	coordinator.IsPortClosed = func(node topology.Node) bool { return isPortClosed(ctx, node.Addresses.GRPC) }
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})
 	}
 	return coordinator
+}
+
+// isPortClosed dials address by itself, because gRPC keeps only the text of a dial error.
+func isPortClosed(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, failover.DefaultProbeTimeout)
+	defer cancel()
+	connection, err := dial.Connect(ctx, address)
+	if err == nil {
+		_ = connection.Close() // It has carried no data.
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 type grpcCaller struct {

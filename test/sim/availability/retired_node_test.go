@@ -183,7 +183,9 @@ func checkResumedRetiredNodes(
 		p.Pause()
 	}
 	c.RunFor(3 * time.Second)
-	_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(names...))
+	options := c.MakeRecoverOptions(names...)
+	options.ConfirmPoweredOff = sim.ClusterName
+	_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), options)
 	require.NoError(t, err)
 	c.RunFor(time.Minute)
 	put := c.SubmitAttempt(c.GetLayout(0)[0], c.NewPut(0, 1)) // A client could select only paused nodes.

@@ -53,7 +53,7 @@ func startAsyncMaintenance(c *sim.Cluster) {
 
 // recoverBesideIsolatedNodes separates the nodes from all other servers and from the operator, who retires them at once.
 // It reports whether one of them then answers a client's get or put.
-func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process) (isServed bool) {
+func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
 	isolateProcesses(c, isolated)
 	coordinator := c.NewCoordinator(nil)
 	coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
@@ -69,6 +69,7 @@ func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Pr
 		return response, failure
 	}
 	options := c.MakeRecoverOptions(names...)
+	options.ConfirmPoweredOff = confirmPoweredOff
 	options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) error {
 		_, err := callAdmin(request)
 		return err
@@ -79,7 +80,9 @@ func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Pr
 		return placed, err
 	}
 	report, err := shardrecovery.RecoverShards(coordinator, options)
-	require.NoError(t, err)
+	if err != nil {
+		return false, err
+	}
 	require.Len(t, report.Shards, 1)
 	for _, p := range isolated {
 		for _, operation := range []*sim.Operation{c.NewGet(0, 1), c.NewPut(0, 1)} {
@@ -88,7 +91,7 @@ func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Pr
 			isServed = isServed || attempt.Response.Code == command.CodeOK
 		}
 	}
-	return isServed
+	return isServed, nil
 }
 
 func TestRetiredNodesServeNothingBehindPartition(t *testing.T) {
@@ -106,22 +109,26 @@ func TestRetiredNodesServeNothingBehindPartition(t *testing.T) {
 					startAsyncMaintenance(c)
 				}
 				layout := c.GetLayout(0)
-				require.False(t, recoverBesideIsolatedNodes(c, t, []*sim.Process{layout[0], layout[test.partnerSlot]}))
+				isServed, err := recoverBesideIsolatedNodes(c, t, []*sim.Process{layout[0], layout[test.partnerSlot]}, "")
+				require.NoError(t, err)
+				require.False(t, isServed)
 			})
 		})
 	}
 }
 
-// The isolated nodes receive the same messages as in TestMajorityOfRunningNodesServesWithoutControllers.
+// The operator confirms a power-off that has not happened. The isolated nodes receive the same messages as in TestMajorityOfRunningNodesServesWithoutControllers.
 func TestLimitRetiredMajorityOfNodesServes(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		startAsyncMaintenance(c)
 		layout := c.GetLayout(0)
-		isServed := recoverBesideIsolatedNodes(c, t, slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool {
-			return p == layout[2] || p == layout[3]
-		}))
+		isolated := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool { return p == layout[2] || p == layout[3] })
+		_, err := recoverBesideIsolatedNodes(c, t, isolated, "")
+		require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
+		isServed, err := recoverBesideIsolatedNodes(c, t, isolated, sim.ClusterName)
+		require.NoError(t, err)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
 	})
 }
@@ -205,8 +212,8 @@ func TestNodeLearnsQuorumSizeAtPeerAdmission(t *testing.T) {
 	})
 }
 
-// Every node restarts before the first one queries its peers, so no answer has the layouts that an admission needs.
-func TestKnownIssueSimultaneousRestartNeedsControllers(t *testing.T) {
+// Every node restarts before the first one queries its peers, so an admission has only the stored layouts.
+func TestSimultaneousRestartNeedsNoControllers(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -217,23 +224,35 @@ func TestKnownIssueSimultaneousRestartNeedsControllers(t *testing.T) {
 			p.Kill()
 			p.Start()
 		}
-		c.RunFor(time.Minute)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotNil(t, c.FindLeader(0)) })
+		c.RunFor(3 * timing.ControllerAbsentAfter)
+		requireContinuousService(c, t)
 	})
 }
 
 // The last grant to the isolated nodes named two nodes as a quorum, because the controllers then heard only three.
-func TestKnownIssueRetiredMinorityServesWithEarlierQuorumSize(t *testing.T) {
+func TestRecoveryRefusesMinorityWithEarlierQuorumSize(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		heal, layout := c.Network.CutLink(), c.GetLayout(0)
-		simtest.WaitForState(c, 2)
-		c.RunFor(time.Second)
-		isolateProcesses(c, layout[:2])
-		heal()
-		c.RunFor(2 * time.Second)
-		isServed := recoverBesideIsolatedNodes(c, t, layout[:2])
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
-	})
+	for name, isHealedFirst := range map[string]bool{"isolated in the outage": false, "isolated after it": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				heal, layout := c.Network.CutLink(), c.GetLayout(0)
+				simtest.WaitForState(c, 2)
+				c.RunFor(time.Second)
+				if !isHealedFirst {
+					isolateProcesses(c, layout[:2])
+				}
+				heal()
+				c.RunFor(3 * time.Second)
+				isServed, err := recoverBesideIsolatedNodes(c, t, layout[:2], "")
+				if isHealedFirst {
+					require.NoError(t, err)
+					require.False(t, isServed)
+					return
+				}
+				require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
+				require.EqualValues(t, 1, c.GetTopology().FindNode(layout[0].Spec.ID).StoreSerial, "the refusal must retire nothing")
+			})
+		})
+	}
 }
