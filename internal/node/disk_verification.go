@@ -168,10 +168,14 @@ func (n *Node) updateUnverifiedAlarm() {
 		n.alarms.Clear(alarmDiskUnverified)
 		return
 	}
-	n.alarms.Raise(alarmDiskUnverified, fmt.Sprintf("after a reboot, this node does not vote in %d shards until %s can "+
+	cause := "after a reboot"
+	if v.IsVerified || v.isNewDisk { // A created replica compares its log on any disk.
+		cause = "with new replicas"
+	}
+	n.alarms.Raise(alarmDiskUnverified, fmt.Sprintf("%s, this node does not vote in %d shards until %s can "+
 		"confirm that its disk lost no write; if they cannot return and the disk was not restored from a copy, run "+
 		"`twinkv node trust-disk %s --confirm-disk-current %s`",
-		shardCount, strings.Join(names, ", "), n.options.Self.Name, n.options.ClusterName))
+		cause, shardCount, strings.Join(names, ", "), n.options.Self.Name, n.options.ClusterName))
 }
 
 func (n *Node) makeDiskReport() *controlpb.DiskReport {

@@ -24,7 +24,7 @@ A lagging member that is down counts until it answers.
 A model-run independent test of that second fix stopped a node after the promotion, and damaged a value on its partner. The node's return turned a true `no-data-loss` into `possible-data-loss`, although it repaired the value.
 One tick in catch-up sufficed, whichever entries the member lacked. Now it is discounted only if its catch-up has stalled, and it has acknowledged no entry of the leader's term; such an entry follows all entries from before the promotion.
 `TestDamageBesideIntactReplicaInCatchUpKeepsVerdict` shows it. The cost is that a true amendment waits for five retries without progress.
-A leader that was elected during the member's absence cannot tell what it holds, so it still amends the report if that catch-up stalls (`TestKnownIssueStalledPartnerAmendsVerdictAfterLeaderChange`).
+A leader that was elected during the member's absence could not tell what it held, and still amended the report. It now asks with an empty append, whose rejection has the member's last term, and discounts the member only if that precedes the promotion (`TestStalledPartnerKeepsVerdictAfterLeaderChange`).
 
 ## An empty export closed the record
 

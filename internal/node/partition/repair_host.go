@@ -24,11 +24,18 @@ func (p *Partition) ListShardsWithoutIntactReplica() (shards []base.ShardID) {
 	return shards
 }
 
-// mayHaveCommittedEntries is false if r leads and id is stalled in a catch-up that may include entries from before the promotion,
-// as when it needs an image that a damaged r cannot supply.
+// mayHaveCommittedEntries is false if r leads, and id is stalled in a catch-up that includes entries from before the promotion,
+// as when it needs an image that a damaged r cannot supply. It asks a stalled member whose log is unknown.
 func (r *replica) mayHaveCommittedEntries(id base.ReplicaID) bool {
-	progress, _ := r.group.GetProgress(id)
-	return progress.State != raft.ProgressCatchUp || !progress.IsStalled() || r.group.HoldsEntryOfTerm(id)
+	if progress, _ := r.group.GetProgress(id); progress.State != raft.ProgressCatchUp || !progress.IsStalled() {
+		return true
+	}
+	isLacking, isKnown := r.group.LacksTerm(id, lineage.ComputeFirstTerm(r.partition.identity.Generation))
+	if !isKnown {
+		r.group.RequestLastTerm(id)
+		r.scheduleFlush()
+	}
+	return !isLacking
 }
 
 func (r *replica) markDamaged() *repair.Damage {

@@ -158,10 +158,17 @@ func (g *Group) HoldsLatestConfig(id base.ReplicaID) bool {
 	return member != nil && member.Match >= g.configs[len(g.configs)-1].index
 }
 
-// HoldsEntryOfTerm reports whether a leader knows that member id holds an entry of its term, and so all entries of earlier terms.
-func (g *Group) HoldsEntryOfTerm(id base.ReplicaID) bool {
-	member := g.findPeer(id)
-	return member != nil && member.Match >= g.leadership.firstIndex
+// LacksTerm reports whether member id holds no entry of term or a later one, which must not exceed the leader's term.
+// isKnown is false unless the replica leads, and the member has rejected an append or acknowledged an entry of the leader's term.
+func (g *Group) LacksTerm(id base.ReplicaID, term base.Term) (isLacking, isKnown bool) {
+	switch member := g.findPeer(id); {
+	case member == nil:
+		return false, false
+	case member.Match >= g.leadership.firstIndex:
+		return false, true
+	default:
+		return member.hasRejected && member.rejectedTerm < term, member.hasRejected
+	}
 }
 
 // GetTransferTarget returns the target of the leadership transfer in progress, or zero.

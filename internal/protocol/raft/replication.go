@@ -49,6 +49,9 @@ type peer struct {
 	next base.LogIndex
 	// missingIndex is an entry that the member lacked at its last rejection in this term, or zero.
 	missingIndex base.LogIndex
+	// rejectedTerm is the highest term that a rejection in this term has shown in the member's log, if hasRejected is set.
+	rejectedTerm base.Term
+	hasRejected  bool
 	// closedWindowIndex is the last index of the previous window; openWindowSize counts bytes sent since.
 	closedWindowIndex base.LogIndex
 	openWindowSize    int
@@ -247,6 +250,7 @@ func (g *Group) handleAppendResponse(response *Message) {
 }
 
 func (g *Group) handleRejection(member *peer, response *Message) {
+	member.rejectedTerm, member.hasRejected = max(member.rejectedTerm, response.LogTerm), true
 	isStale := response.Index <= member.Match || member.State == ProgressCatchUp ||
 		member.State == ProgressProbe && response.Index != member.next-1
 	if isStale {
@@ -297,6 +301,16 @@ func (g *Group) RequestAcknowledgment(id base.ReplicaID) {
 	if member != nil && member.State == ProgressReplicate && member.Match < member.next-1 && g.isReachablePeer(member) &&
 		g.log.hasIndex(member.next-1) {
 		g.sendAppend(member, member.next-1)
+	}
+}
+
+// RequestLastTerm makes a leader send an empty append at the end of its log, whose answer decides LacksTerm.
+func (g *Group) RequestLastTerm(id base.ReplicaID) {
+	if member := g.findPeer(id); member != nil && g.isReachablePeer(member) {
+		last := g.log.getID(g.leadership.savedIndex)
+		g.send(Message{
+			Type: MessageAppend, To: id, Index: last.Index, LogTerm: last.Term, Retain: g.getRetainFor(member), IsLogOnly: member.LogOnly,
+		})
 	}
 }
 

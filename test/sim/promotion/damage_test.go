@@ -4,14 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/losses"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -89,7 +87,7 @@ func TestDamageBesideIntactReplicaInCatchUpKeepsVerdict(t *testing.T) {
 }
 
 // The partner has every write from before the promotion, but has acknowledged no entry of the restarted leader's term.
-func TestKnownIssueStalledPartnerAmendsVerdictAfterLeaderChange(t *testing.T) {
+func TestStalledPartnerKeepsVerdictAfterLeaderChange(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1, CheckpointSize: 8 << 10}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -122,8 +120,7 @@ func TestKnownIssueStalledPartnerAmendsVerdictAfterLeaderChange(t *testing.T) {
 		c.Network.Filter = nil
 		c.RunFor(20*time.Second + 2*sim.RecordDelay)
 		c.RunOperations(time.Minute, c.NewGet(0, 0))
-		missingIDs := c.GetSummary().Promotion.PossiblyMissingStateIds
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, missingIDs) })
+		require.Empty(t, c.GetSummary().Promotion.PossiblyMissingStateIds)
 	})
 }
 
