@@ -20,6 +20,7 @@ type certAction func(cluster *config.Cluster, arguments []string, expiresAt time
 func newCertCommand(globals *cmdutil.Globals) *cobra.Command {
 	var lifetime time.Duration
 	var issued security.Identity
+	var allowsUnsignedReports bool
 	command := &cobra.Command{
 		Use: "cert", Short: "Create and rotate the certificates of the cluster file's certificate_directory",
 		Long: "Create and rotate the certificates of the cluster file's certificate_directory.\n\n" +
@@ -39,9 +40,11 @@ func newCertCommand(globals *cmdutil.Globals) *cobra.Command {
 		})
 	issue := addSubcommand("issue NAME --role ROLE [--prefix PREFIX]...", "Issue a client certificate", cobra.ExactArgs(1),
 		func(cluster *config.Cluster, arguments []string, expiresAt time.Time) error {
-			issued.Name = arguments[0]
+			issued.Name, issued.NeedsSignedReports = arguments[0], issued.Role == security.RoleWrite && !allowsUnsignedReports
 			return issueClientCertificate(cluster, issued, expiresAt)
 		})
+	issue.Flags().BoolVar(&allowsUnsignedReports, "unsigned-reports", false,
+		"for a Go program or proxy of cluster version 5 or earlier: accept the state IDs that it reports without a node's signature")
 	issue.Flags().StringVar((*string)(&issued.Role), "role", "", "monitor, read, write or operator")
 	issue.Flags().StringArrayVar(&issued.Prefixes, "prefix", nil, "limit the role read or write to the keys with this prefix; repeatable (default: all keys)")
 	command.AddCommand(newCertRevokeCommand(globals))
@@ -107,7 +110,7 @@ func issueClientCertificate(cluster *config.Cluster, issued security.Identity, e
 	if err != nil {
 		return err
 	}
-	return authority.IssueCertificate(name, role, nil, expiresAt, issued.Prefixes...)
+	return authority.IssueIdentity(issued, nil, expiresAt)
 }
 
 func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.Time) error {
@@ -131,7 +134,8 @@ func rotateCertificates(cluster *config.Cluster, names []string, expiresAt time.
 		if node := cluster.FindServer(summary.Name); node != nil && len(summary.Hosts) > 0 {
 			summary.Hosts = node.ListHosts()
 		}
-		if err := authority.IssueCertificate(summary.Name, summary.Role, summary.Hosts, expiresAt, summary.Prefixes...); err != nil {
+		identity := security.Identity{Name: summary.Name, Role: summary.Role, Prefixes: summary.Prefixes, NeedsSignedReports: summary.NeedsSignedReports}
+		if err := authority.IssueIdentity(identity, summary.Hosts, expiresAt); err != nil {
 			return err
 		}
 	}

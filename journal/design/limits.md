@@ -11,7 +11,7 @@ checked them by reading, and looked for a third action or an earlier decision th
 | [A backup that misses a later raise](../bugs/backup-misses-later-raise.md) | Derive the versions from the clock alone | A raise has to pass a foreign backup's versions at once, so no rate bounds it. It holds |
 | [Simultaneous restores](../bugs/simultaneous-restores-repeat-versions.md) | Random bits in the first term | They lower the probability, but not to zero, and cost the order of restores. It holds |
 | [A new request ID in a lost range](../bugs/limit-new-request-id-after-salvage.md) | Search the retained log for the lost IDs | That helps only while the entry is retained. It holds |
-| [A false client report](../bugs/false-client-report.md) | Signed state IDs | A released client's true report has no signature, and ignoring it gives a false `no-data-loss`. It holds while released clients may write |
+| [A false client report](../bugs/false-client-report.md) | Signed state IDs | Built for new certificates. A released client's true report has no signature, so it holds for the certificates of such clients |
 | [An old primary site that restarts in part](../bugs/one-node-vouches-for-old-primary.md) | Admit a node only with a peer of each site | That refuses every restart during an outage, and a site that never stopped needs no admission. It holds |
 | [A rolled-back controller without witnesses](../bugs/controller-forgets-async-state.md) | Wait for the dead machines, or skip the ID | The first stops a cluster after any power loss that destroys them. A skip needs a new async state at every staggered start, which the manual policy forbids. It holds |
 | A third voter's log with a gap. Two histories that differ only in the gap leave the same disks | Apply the later entries without the gap | Their conditions and additions depend on it, so they could give results that no client saw. It holds |

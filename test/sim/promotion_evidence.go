@@ -12,13 +12,18 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 )
 
-// ReportState gives a client's report to each running storage node of site, and waits until they have stored it.
+// ReportState gives the report of a client that needs no signature to each running storage node of site, and waits until they have stored it.
 func (c *Cluster) ReportState(site base.SiteID, generation base.Generation, id base.StateID) {
+	c.DeliverStateReport(site, command.StateReport{Generation: generation, StateID: id})
+}
+
+// DeliverStateReport is ReportState for any report. It sets the ClusterID.
+func (c *Cluster) DeliverStateReport(site base.SiteID, report command.StateReport) {
 	pendingCount := 0
 	for _, p := range c.GetSiteNodes(site) {
 		p.Call(func() {
 			pendingCount++
-			report := command.StateReport{ClusterID: p.GetNode().GetIdentity().ClusterID, Generation: generation, StateID: id}
+			report.ClusterID = p.GetNode().GetIdentity().ClusterID
 			p.GetNode().NoteClientState(report, func() { pendingCount-- })
 		})
 	}

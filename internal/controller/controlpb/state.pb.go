@@ -64,8 +64,10 @@ type ClusterState struct {
 	// See Envelope.promotion_unix_ns.
 	PromotionUnixNs int64              `protobuf:"fixed64,180,opt,name=promotion_unix_ns,json=promotionUnixNs,proto3" json:"promotion_unix_ns,omitempty"`
 	StateIdGaps     []*v1.StateIdRange `protobuf:"bytes,210,rep,name=state_id_gaps,json=stateIdGaps,proto3" json:"state_id_gaps,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The secret with which the nodes sign this generation's state IDs for clients. It is empty below cluster version 6.
+	StateKey      []byte `protobuf:"bytes,280,opt,name=state_key,json=stateKey,proto3" json:"state_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -266,6 +268,13 @@ func (x *ClusterState) GetStateIdGaps() []*v1.StateIdRange {
 	return nil
 }
 
+func (x *ClusterState) GetStateKey() []byte {
+	if x != nil {
+		return x.StateKey
+	}
+	return nil
+}
+
 // AuditFacts are what decisions need from the events of the audit log. They outlast its trimming.
 type AuditFacts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -339,6 +348,7 @@ type Change struct {
 	// The stores in that plan's node table, if the table of stores lacks them. It needs cluster version 5.
 	PromotedStores []uint32         `protobuf:"varint,41,rep,packed,name=promoted_stores,json=promotedStores,proto3" json:"promoted_stores,omitempty"`
 	Losses         *lossespb.Ledger `protobuf:"bytes,50,opt,name=losses,proto3" json:"losses,omitempty"`
+	StateKey       []byte           `protobuf:"bytes,280,opt,name=state_key,json=stateKey,proto3" json:"state_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -453,6 +463,13 @@ func (x *Change) GetPromotedStores() []uint32 {
 func (x *Change) GetLosses() *lossespb.Ledger {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *Change) GetStateKey() []byte {
+	if x != nil {
+		return x.StateKey
 	}
 	return nil
 }
@@ -1536,7 +1553,7 @@ var File_internal_controller_controlpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\n" +
-	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\x96\b\n" +
+	")internal/controller/controlpb/state.proto\x12\x0etwinkv.control\x1a\x19api/twinkv/v1/admin.proto\x1a\x1capi/twinkv/v1/recovery.proto\x1a-internal/controller/controlpb/promotion.proto\x1a0internal/controller/losses/lossespb/losses.proto\x1a0internal/controller/stores/storespb/stores.proto\"\xb4\b\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -1567,11 +1584,12 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"auditFacts\x12!\n" +
 	"\fcopy_version\x18> \x01(\x04R\vcopyVersion\x12+\n" +
 	"\x11promotion_unix_ns\x18\xb4\x01 \x01(\x10R\x0fpromotionUnixNs\x12<\n" +
-	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\"\x86\x01\n" +
+	"\rstate_id_gaps\x18\xd2\x01 \x03(\v2\x17.twinkv.v1.StateIdRangeR\vstateIdGaps\x12\x1c\n" +
+	"\tstate_key\x18\x98\x02 \x01(\fR\bstateKey\"\x86\x01\n" +
 	"\n" +
 	"AuditFacts\x12?\n" +
 	"\x1cprevious_generation_state_id\x18\x01 \x01(\x04R\x19previousGenerationStateId\x127\n" +
-	"\x18has_only_client_requests\x18\x02 \x01(\bR\x15hasOnlyClientRequests\"\xd0\x04\n" +
+	"\x18has_only_client_requests\x18\x02 \x01(\bR\x15hasOnlyClientRequests\"\xee\x04\n" +
 	"\x06Change\x120\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1a.twinkv.control.NodeRecordR\x05nodes\x127\n" +
 	"\alayouts\x18\x02 \x01(\v2\x1d.twinkv.control.LayoutChangesR\alayouts\x12/\n" +
@@ -1584,7 +1602,8 @@ const file_internal_controller_controlpb_state_proto_rawDesc = "" +
 	"\tpromotion\x18\x1e \x01(\v2\x1e.twinkv.control.PromotionStateR\tpromotion\x12%\n" +
 	"\x0epromotion_plan\x18( \x01(\fR\rpromotionPlan\x12'\n" +
 	"\x0fpromoted_stores\x18) \x03(\rR\x0epromotedStores\x12-\n" +
-	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\"\xeb\x01\n" +
+	"\x06losses\x182 \x01(\v2\x15.twinkv.losses.LedgerR\x06losses\x12\x1c\n" +
+	"\tstate_key\x18\x98\x02 \x01(\fR\bstateKey\"\xeb\x01\n" +
 	"\x04Node\x12'\n" +
 	"\x04spec\x18\x01 \x01(\v2\x13.twinkv.v1.NodeSpecR\x04spec\x12!\n" +
 	"\fstore_serial\x18\x02 \x01(\rR\vstoreSerial\x12\x14\n" +

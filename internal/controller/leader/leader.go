@@ -207,7 +207,7 @@ func (l *Leader) runTimers() {
 func (l *Leader) decideChange() *controlpb.Change {
 	deciders := []func() *controlpb.Change{
 		l.decideFence, l.decideMode, l.decideRevocations, l.losses.DecideLosses, l.promotion.DecidePromotionRecord, l.recoveries.DecideImports,
-		l.decideOperation, l.roster.DecideFencedMembership, l.gate.DecideAdmissions,
+		l.decideOperation, l.decideStateKey, l.roster.DecideFencedMembership, l.gate.DecideAdmissions,
 		l.roster.DecidePendingRemovals, l.roster.DecideRelocations, l.roster.DecideRemovedStates, l.gate.DecideRetirements,
 		l.gate.DecideRefills, func() *controlpb.Change { return l.switchover.Decide(l.readyAt) },
 		func() *controlpb.Change { return l.moves.DecideMoves(l.readyAt, l.switchover.BlocksMoves) }, l.decideQuorumSizes, l.gate.DecideWitnesses,

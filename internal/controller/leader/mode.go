@@ -4,6 +4,7 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/metadata"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/invariants"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -23,6 +24,15 @@ func (l *Leader) decideMode() *controlpb.Change {
 		change.Events = append(change.Events, event)
 	}
 	return change
+}
+
+// decideStateKey draws the generation's key once.
+func (l *Leader) decideStateKey() *controlpb.Change {
+	if len(l.state.Stored.StateKey) > 0 || l.state.Topology.ClusterVersion < version.V6 {
+		return nil
+	}
+	random := l.environment.GetRandom()
+	return &controlpb.Change{StateKey: codec.AppendUint64(codec.AppendUint64(nil, random.Uint64()), random.Uint64())}
 }
 
 // makeModeInput returns the input of the mode machine. A site's first set has all of its nodes. A member leaves

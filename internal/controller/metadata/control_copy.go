@@ -29,7 +29,7 @@ func (s *State) buildCopy() *controlpb.ClusterState {
 	}
 	next := &controlpb.ClusterState{
 		Generation: stored.Generation, CopyVersion: stored.CopyVersion, ScatterWidth: stored.ScatterWidth,
-		PromotionUnixNs: stored.PromotionUnixNs, Mode: stored.Mode, Roles: stored.Roles, Losses: stored.Losses,
+		PromotionUnixNs: stored.PromotionUnixNs, Mode: stored.Mode, Roles: stored.Roles, Losses: stored.Losses, StateKey: stored.StateKey,
 		Stores: proto.CloneOf(stored.Stores), AuditFacts: proto.CloneOf(stored.AuditFacts), Promotion: copyPromotion(stored.Promotion),
 	}
 	for _, record := range stored.Nodes {

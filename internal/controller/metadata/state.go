@@ -207,6 +207,9 @@ func (s *State) ApplyChange(change *controlpb.Change) error {
 		delta.changesNodes = true
 	}
 	s.Stored.Losses = cmp.Or(change.Losses, s.Stored.Losses)
+	if len(change.StateKey) > 0 {
+		s.Stored.StateKey = change.StateKey
+	}
 	if len(change.PromotionPlan) > 0 {
 		s.Stored.PromotionPlan = change.PromotionPlan
 	}

@@ -109,6 +109,8 @@ type Response struct {
 	Generation      base.Generation
 	TopologyVersion uint64
 	StateID         base.StateID
+	// StateSignature proves that a node has activated StateID in Generation, or is zero. Only the client's end of a stream sets it.
+	StateSignature uint64
 	// MaxWriteStall is the node's setting, or zero if it is unknown. Only the client's end of a stream sets it.
 	MaxWriteStall time.Duration
 	// BothSites is set when a voter in each site holds the Command, or all that a Query with

@@ -7,4 +7,8 @@ type StateReport struct {
 	ClusterID  base.ClusterID
 	Generation base.Generation
 	StateID    base.StateID
+	// Signature is the Response.StateSignature.
+	Signature uint64
+	// NeedsSignature is set by the server if the client's certificate requires one.
+	NeedsSignature bool
 }

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -72,11 +73,13 @@ func New(ctx context.Context, network Network) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails. A controller draws a secret from this generator.
 	l := &Loop{
 		network:       network,
 		poller:        sockets,
 		origin:        time.Now().Add(-time.Second),
-		random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		random:        rand.New(rand.NewChaCha8(seed)),
 		timerDeadline: env.Never,
 		queues:        map[env.Queue]*mailbox[env.Task]{},
 	}

@@ -100,6 +100,9 @@ func ImportShards(c *failover.Coordinator, options ImportOptions) (*twinkvv1.Sha
 	}
 	plan.report.DeadNodes, plan.report.DryRun = deadNodes, options.DryRun
 	if !options.DryRun && len(plan.targets) > 0 {
+		if err := checkLeaseQuorum(c, view, options.RecoverOptions, deadNodes); err != nil {
+			return nil, err
+		}
 		err = executeImport(c, view, plan, options)
 		if _, isUnconfirmed := errors.AsType[*UnconfirmedLossError](err); err != nil && !isUnconfirmed {
 			plan.report.Summary += unfinishedSummary
@@ -242,7 +245,7 @@ func chooseImportTarget(log *lineage.ReplicaLog, candidates []failover.NodeRespo
 }
 
 func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *importPlan, options ImportOptions) error {
-	if err := retireDeadNodes(c, view, options.RecoverOptions, plan.report.DeadNodes, describeReason(c, plan.report)); err != nil {
+	if err := retireDeadNodes(c, options.RecoverOptions, plan.report.DeadNodes, describeReason(c, plan.report)); err != nil {
 		return err
 	}
 	sender := &importSender{

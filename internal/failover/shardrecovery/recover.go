@@ -51,7 +51,10 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 		return nil, err
 	}
 	if deadNodes := survey.deadNodes; !options.DryRun && len(report.Shards) > 0 {
-		if err := retireDeadNodes(c, survey.view, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
+		if err := checkLeaseQuorum(c, survey.view, options, deadNodes); err != nil {
+			return nil, err
+		}
+		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
 		// The survivors have started repairs meanwhile. completeness still holds, because a retired store learns no later state.
@@ -152,10 +155,7 @@ func surveyShards(c *failover.Coordinator, options RecoverOptions) (*shardSurvey
 }
 
 // retireDeadNodes returns once the serving leases have ended, also those of nodes that were removed or retired earlier.
-func retireDeadNodes(c *failover.Coordinator, view *failover.ClusterView, options RecoverOptions, names []string, reason string) error {
-	if err := checkLeaseQuorum(c, view, options, names); err != nil {
-		return err
-	}
+func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
 	if len(names) > 0 {
 		reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
 		err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})

@@ -48,7 +48,9 @@ func (r *Router) reportState(source base.NodeID, response *command.Response) {
 	defer r.mutex.Unlock()
 	known := r.GetTopology()
 	state := observedState{
-		report: command.StateReport{ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID},
+		report: command.StateReport{
+			ClusterID: known.ClusterID, Generation: response.Generation, StateID: response.StateID, Signature: response.StateSignature,
+		},
 		source: source, sourceSite: known.PrimarySite, topologyVersion: response.TopologyVersion,
 	}
 	if node := known.FindNode(source); node != nil {

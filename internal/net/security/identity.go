@@ -62,7 +62,12 @@ type Identity struct {
 	ClusterName string `json:"cluster_name"`
 	// Prefixes is empty if the role covers all keys.
 	Prefixes []string `json:"prefixes"`
+	// NeedsSignedReports makes the nodes ignore a state ID that the holder reports without a node's signature.
+	NeedsSignedReports bool `json:"-"`
 }
+
+// signedReportsLocality marks Identity.NeedsSignedReports. A release without signatures ignores that attribute.
+const signedReportsLocality = "signed-reports"
 
 // prefixUnit starts an organizational unit with a prefix. A release without prefixes refuses a subject with a second unit.
 const prefixUnit = "prefix:"
@@ -87,7 +92,7 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(subject.Organization) != 1 || roleCount != 1 || includedRoles[identity.Role] == nil {
 		return Identity{}, fmt.Errorf("certificate subject=%q: expected one O, the cluster name, and one OU of monitor, read, write, operator, node or arbiter", subject)
 	}
-	identity.ClusterName = subject.Organization[0]
+	identity.ClusterName, identity.NeedsSignedReports = subject.Organization[0], slices.Contains(subject.Locality, signedReportsLocality)
 	return identity, identity.ValidatePrefixes()
 }
 
@@ -96,6 +101,9 @@ func (i Identity) MakeSubject() pkix.Name {
 	subject := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{string(i.Role)}, Organization: []string{i.ClusterName}}
 	for _, prefix := range i.Prefixes {
 		subject.OrganizationalUnit = append(subject.OrganizationalUnit, prefixUnit+prefix)
+	}
+	if i.NeedsSignedReports {
+		subject.Locality = []string{signedReportsLocality}
 	}
 	return subject
 }

@@ -30,7 +30,7 @@ func NewClient() *Client { return &Client{writer: newFrameWriter(nil)} }
 // SendRequest queues a copy of request and never blocks. It ignores request.Responder, and its Tag must have none of optionTagBits.
 func (c *Client) SendRequest(request *command.Request) {
 	tagged := *request
-	tagged.Tag |= expiryTagBit | releaseTagBit | encodeTagClaim(request.Claim)
+	tagged.Tag |= expiryTagBit | releaseTagBit | signatureTagBit | encodeTagClaim(request.Claim)
 	if request.Command != nil || request.Query.Kind == command.QueryGet {
 		tagged.Tag |= tokenTagBit
 	}
@@ -91,6 +91,7 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 	var response command.Response
 	var maxWriteStall time.Duration
 	var token recoverytoken.Token
+	var stateSignature uint64
 	for {
 		header, err := reader.readHeader()
 		if err != nil {
@@ -108,13 +109,17 @@ func (c *Client) readResponses(connection net.Conn, responder command.Responder)
 			c.acceptsTokens.Store(true)
 			continue
 		}
+		if header.kind == kindStateSignature && header.payloadSize == 0 {
+			stateSignature = header.tag
+			continue
+		}
 		if header.kind != kindResponse {
 			return fmt.Errorf("%w: frame kind=%d, expected a response", codec.ErrMalformed, header.kind)
 		}
 		if err := readResponse(reader, header.payloadSize, &response); err != nil {
 			return err
 		}
-		response.MaxWriteStall = maxWriteStall
+		response.MaxWriteStall, response.StateSignature = maxWriteStall, stateSignature
 		if header.tag&tokenTagBit != 0 {
 			response.RecoveryToken = token
 		}

@@ -37,12 +37,14 @@ const (
 	kindCommand
 	kindQuery
 	kindResponse
-	// kindStateReport has a generation and a state ID from a client. The server confirms it without a payload.
+	// kindStateReport has a generation, a state ID and any signature from a client. The server confirms it without a payload.
 	kindStateReport
 	// kindMaxWriteStall has, as its tag, the Response.MaxWriteStall of all later responses in nanoseconds.
 	kindMaxWriteStall
 	// kindRecoveryToken has, as its tag, the Response.RecoveryToken of all later responses whose tag has tokenTagBit.
 	kindRecoveryToken
+	// kindStateSignature has, as its tag, the Response.StateSignature of all later responses that have a state ID.
+	kindStateSignature
 )
 
 const (
@@ -68,8 +70,10 @@ const (
 	// releaseTagBit is set by every client of cluster version 4 or later. A request without it is refused.
 	releaseTagBit = 1 << 41
 	// tokenTagBit is set in the writes and gets of a client that can decode kindRecoveryToken.
-	tokenTagBit   = 1 << 40
-	optionTagBits = expiryTagBit | deferralTagBit | generationTagBits | releaseTagBit | recoveryTagBits | tokenTagBit
+	tokenTagBit = 1 << 40
+	// signatureTagBit is set in every request of a client that can decode kindStateSignature.
+	signatureTagBit = 1 << 39
+	optionTagBits   = expiryTagBit | deferralTagBit | generationTagBits | releaseTagBit | recoveryTagBits | tokenTagBit | signatureTagBit
 	// deferralFlag replaces the encoded Response.BothSites, and precedes the Deferral.
 	deferralFlag = 2
 	// revivalFlag replaces it for Response.MayBeRevived.

@@ -45,6 +45,8 @@ type session struct {
 	startNodeScan func(command.Request)
 	// announcedToken is the value of the latest kindRecoveryToken frame. The mutex of writer guards it.
 	announcedToken recoverytoken.Token
+	// announcedState is that of the latest kindStateSignature frame, under the same mutex.
+	announcedState command.StateReport
 
 	// The reading goroutine owns these fields.
 	batch           []command.Request
@@ -146,6 +148,9 @@ func (s *session) readFrame() error {
 		return s.refuseFrame(header, command.CodeInvalid)
 	case header.kind == kindCommand && s.guard.checkWriteRole() != nil:
 		return s.refuseFrame(header, command.CodeForbidden)
+	case header.kind == kindCommand && header.tag&signatureTagBit == 0 && s.guard.identity.NeedsSignedReports:
+		s.server.AccessLog.RecordRefusal(s.guard.identity, s.reader.connection.RemoteAddr(), errUnsignedClient)
+		return s.refuseFrame(header, command.CodeForbidden)
 	case header.payloadSize > unreservedSize:
 		if !s.server.memory.TryAcquire(int64(header.payloadSize)) {
 			s.refuseRequest(header.tag, command.CodeOverloaded)
@@ -241,6 +246,9 @@ func (s *session) Respond(tag uint64, response *command.Response) {
 	if tag&tokenTagBit != 0 && response.RecoveryToken != s.announcedToken {
 		s.announcedToken = response.RecoveryToken
 		s.writer.buffer = appendHeader(s.writer.buffer, kindRecoveryToken, uint64(s.announcedToken))
+	}
+	if tag&signatureTagBit != 0 {
+		s.announceStateSignature(response)
 	}
 	s.writer.buffer = appendResponse(s.writer.buffer, tag, response)
 	s.writer.unlockAndSend()

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -14,8 +15,12 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// maxStateReportSize is the size of two varints: the generation and the state ID.
-const maxStateReportSize = 15
+// maxStateReportSize is the size of two varints, the generation and the state ID, and of a signature.
+const maxStateReportSize = 23
+
+// errUnsignedClient refuses the writes of a client whose true reports the secondary site would ignore.
+var errUnsignedClient = errors.New("the Go client or proxy is of cluster version 5 or earlier; " +
+	"upgrade it, or give it a certificate from `twinkv cert issue --unsigned-reports`")
 
 // duplicateReportTag on a state report asks whether the node has confirmed the same report before. On a confirmation it
 // says so. A server that ignores the tag answers with zero, as every server does to a report with tag zero.
@@ -47,6 +52,28 @@ type StateReportStore interface {
 	StoreStateReport(context.Context, command.StateReport) error
 }
 
+// StateSigner is a Backend that vouches for the state IDs of its responses.
+type StateSigner interface {
+	// SignState returns zero if the node has no key for generation. It may be called from any goroutine.
+	SignState(generation base.Generation, id base.StateID) uint64
+}
+
+// announceStateSignature requires the mutex of the writer.
+func (s *session) announceStateSignature(response *command.Response) {
+	announced := &s.announcedState
+	if response.StateID == 0 || announced.Signature != 0 && response.StateID == announced.StateID && response.Generation == announced.Generation {
+		return
+	}
+	signer, isSigner := s.server.backend.(StateSigner)
+	if !isSigner {
+		return
+	}
+	if signature := signer.SignState(response.Generation, response.StateID); signature != announced.Signature {
+		*announced = command.StateReport{Generation: response.Generation, StateID: response.StateID, Signature: signature}
+		s.writer.buffer = appendHeader(s.writer.buffer, kindStateSignature, signature)
+	}
+}
+
 // SendStateReport delivers report over a new connection, and returns once the node has processed it. Closing
 // connection interrupts it. isDuplicate means that the other nodes do not need this client's report urgently.
 func SendStateReport(connection net.Conn, report command.StateReport) (isDuplicate bool, err error) {
@@ -55,6 +82,9 @@ func SendStateReport(connection net.Conn, report command.StateReport) (isDuplica
 	}
 	frame := appendHeader(nil, kindStateReport, duplicateReportTag)
 	frame = codec.AppendUvarint(codec.AppendUvarint(frame, report.Generation), report.StateID)
+	if report.Signature != 0 { // Only a cluster of version 6 has one, and can decode it.
+		frame = codec.AppendUint64(frame, report.Signature)
+	}
 	if _, err := connection.Write(setPayloadSize(frame, 0)); err != nil {
 		return false, err
 	}
@@ -85,9 +115,13 @@ func (s *session) readStateReport(header frameHeader) error {
 	}
 	reader := codec.MakeReader(payload)
 	report := command.StateReport{
-		ClusterID:  s.clusterID,
-		Generation: base.Generation(reader.ReadBounded(math.MaxUint32)),
-		StateID:    base.StateID(reader.ReadUvarint()),
+		ClusterID:      s.clusterID,
+		Generation:     base.Generation(reader.ReadBounded(math.MaxUint32)),
+		StateID:        base.StateID(reader.ReadUvarint()),
+		NeedsSignature: s.guard.identity.NeedsSignedReports,
+	}
+	if reader.GetRemaining() > 0 {
+		report.Signature = reader.ReadUint64()
 	}
 	if err := reader.Finish(); err != nil {
 		return err

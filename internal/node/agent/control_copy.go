@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"sync/atomic"
+
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/statequery"
 	"github.com/puvela/twinkv/internal/core/base"
@@ -13,6 +15,8 @@ const copyRecordKey = "agent/control-copy"
 type controlCopy struct {
 	// saved is the last one passed to the Host, and durable the last one that it has synced. Either may be of an earlier generation.
 	saved, durable *controlpb.ClusterState
+	// published is saved, for other goroutines.
+	published atomic.Pointer[controlpb.ClusterState]
 }
 
 func selectGeneration(state *controlpb.ClusterState, generation base.Generation) *controlpb.ClusterState {
@@ -27,7 +31,11 @@ func (a *Agent) saveCopy(next *controlpb.ClusterState) {
 	if next.GetCopyVersion() <= selectGeneration(a.controlCopy.saved, base.Generation(next.GetGeneration())).GetCopyVersion() {
 		return
 	}
+	if generation := a.controlCopy.saved.GetGeneration(); generation != 0 && generation < next.Generation {
+		a.savePreviousKey()
+	}
 	a.controlCopy.saved = next
+	a.controlCopy.published.Store(next)
 	a.host.SaveRecord(copyRecordKey, controlpb.Marshal(next), func() { a.controlCopy.durable = next })
 }
 

@@ -109,6 +109,7 @@ func (a *Agent) loadRecords() {
 	a.controlCopy.saved = &controlpb.ClusterState{}
 	a.loadRecord(copyRecordKey, a.controlCopy.saved)
 	a.controlCopy.durable = a.controlCopy.saved
+	a.controlCopy.published.Store(a.controlCopy.saved)
 	if membership.Topology != nil {
 		identity := &topology.Topology{ClusterID: base.ClusterID(membership.ClusterId),
 			Generation: base.Generation(membership.Generation)}

@@ -97,7 +97,13 @@ func (a *Authority) GetClusterName() string { return a.certificate.Subject.Organ
 // IssueCertificate writes a new key and certificate for name, replacing any that exist. hosts are the
 // DNS names and IP addresses of a node. Without prefixes, role covers all keys.
 func (a *Authority) IssueCertificate(name string, role security.Role, hosts []string, expiresAt time.Time, prefixes ...string) error {
-	identity := security.Identity{Name: name, Role: role, ClusterName: a.GetClusterName(), Prefixes: prefixes}
+	return a.IssueIdentity(security.Identity{Name: name, Role: role, Prefixes: prefixes}, hosts, expiresAt)
+}
+
+// IssueIdentity is IssueCertificate for all attributes of identity except its ClusterName.
+func (a *Authority) IssueIdentity(identity security.Identity, hosts []string, expiresAt time.Time) error {
+	name, role := identity.Name, identity.Role
+	identity.ClusterName = a.GetClusterName()
 	if err := identity.ValidatePrefixes(); err != nil {
 		return err
 	}

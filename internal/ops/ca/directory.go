@@ -29,6 +29,8 @@ type Summary struct {
 	ExpiresAt   time.Time     `json:"expires_at"`
 	Hosts       []string      `json:"hosts"`
 	Prefixes    []string      `json:"prefixes"`
+	// NeedsSignedReports is that of security.Identity.
+	NeedsSignedReports bool `json:"needs_signed_reports"`
 }
 
 // ListCertificates describes the trusted authorities and every identity in directory.
@@ -59,6 +61,7 @@ func ListCertificates(directory string) ([]Summary, error) {
 			return nil, fmt.Errorf("%s: %w", entry.Name(), err)
 		}
 		summary := Summary{Name: name, Role: identity.Role, Issuer: leaf.Issuer.CommonName, ExpiresAt: leaf.NotAfter, Hosts: leaf.DNSNames}
+		summary.NeedsSignedReports = identity.NeedsSignedReports
 		summary.Prefixes = identity.Prefixes
 		for _, ip := range leaf.IPAddresses {
 			summary.Hosts = append(summary.Hosts, ip.String())

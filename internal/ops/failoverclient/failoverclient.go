@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,22 +50,25 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
 		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}
-	coordinator.IsPortClosed = func(node topology.Node) bool { return isPortClosed(ctx, node.Addresses.GRPC) }
+	coordinator.IsPortClosed = func(node topology.Node) bool { return isPortClosed(ctx, endpoints, node) }
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})
 	}
 	return coordinator
 }
 
-// isPortClosed dials address by itself, because gRPC keeps only the text of a dial error.
-func isPortClosed(ctx context.Context, address string) bool {
-	ctx, cancel := context.WithTimeout(ctx, failover.DefaultProbeTimeout)
-	defer cancel()
-	connection, err := dial.Connect(ctx, address)
-	if err == nil {
-		_ = connection.Close() // It has carried no data.
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+// isPortClosed sends a probe with its own dialer, because gRPC keeps only the text of a dial error.
+func isPortClosed(ctx context.Context, endpoints rpc.Endpoints, node topology.Node) bool {
+	var isRefused atomic.Bool
+	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial.Connect(ctx, address)
+		isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
+		return connection, err
+	})
+	endpoints.DialOptions = append([]grpc.DialOption{dialer}, endpoints.DialOptions...)
+	caller := &grpcCaller{ctx: ctx, endpoints: endpoints}
+	caller.CallNodes([]topology.Node{node}, &failoverpb.Request{}, failover.DefaultProbeTimeout)
+	return isRefused.Load()
 }
 
 type grpcCaller struct {

@@ -48,3 +48,15 @@ func TestAdvertisedAddressBeyondLoopbackNeedsTLS(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestOnlyRefusedConnectionShowsClosedPort(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	go func() { _ = server.Serve(listener) }()
+	node := topology.Node{Addresses: topology.Addresses{GRPC: listener.Addr().String()}}
+	coordinator := NewCoordinator(t.Context(), rpc.Endpoints{AllowPlaintext: true}, "operator")
+	require.False(t, coordinator.IsPortClosed(node))
+	server.Stop()
+	require.True(t, coordinator.IsPortClosed(node))
+}

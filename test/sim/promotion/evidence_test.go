@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
@@ -155,7 +156,7 @@ func TestLeaseRefutesFalseClientReport(t *testing.T) {
 	})
 }
 
-// State 2 never began, but nothing tells this report from a true one.
+// State 2 never began, but the certificate needs no signature, so nothing tells this report from a true one of an earlier client.
 func TestLimitFalseClientReportAmendsVerdict(t *testing.T) {
 	runWithoutCheckpoints(t, func(c *sim.Cluster, _ *sim.Process) {
 		c.RunFor(sim.RecordDelay)
@@ -167,23 +168,58 @@ func TestLimitFalseClientReportAmendsVerdict(t *testing.T) {
 	})
 }
 
-// The leases have expired, so the nodes store the state ID that any client with the write role reports. State 2 never began.
-func TestKnownIssueFalseClientReportRefusesTrueEvidence(t *testing.T) {
+// The leases have expired, so only the signature shows that state 2 never began. The client has that of state 1.
+func TestFalseClientReportChangesNoVerdict(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		c.RunOperations(time.Second, c.NewPut(0, 0))
+		signatures := []uint64{0, c.FindLeader(0).GetNode().SignState(1, 1)}
+		reportFalseState := func() {
+			for _, signature := range signatures {
+				c.DeliverStateReport(simtest.West, command.StateReport{Generation: 1, StateID: 2, Signature: signature, NeedsSignature: true})
+			}
+		}
 		evidence := c.DestroySite(simtest.East)
 		evidence.HighestAckedStateID = 1
 		c.RunFor(10 * time.Second)
-		c.ReportState(simtest.West, 1, 2)
-		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
-		if err != nil {
-			require.ErrorIs(t, err, proof.ErrEvidenceRefused)
-			require.ErrorContains(t, err, "a client has told")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		reportFalseState()
+		c.Promote(evidence)
+		reportFalseState()
+		c.RunFor(30 * time.Second)
+		reportFalseState()
+		simtest.RequireVerdict(t, c.ReadPlan().Report)
 	})
+}
+
+// After the promotion, the nodes have replaced the control copy whose key has signed the report.
+func TestSignedClientReportRefutesEvidence(t *testing.T) {
+	for name, isLate := range map[string]bool{"before the fence": false, "after the promotion": true} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunDisasterTest(t, func(c *sim.Cluster) {
+				defer simtest.LoseWriteBehindCutLink(c)()
+				report := command.StateReport{Generation: 1, StateID: 2, Signature: c.FindLeader(0).GetNode().SignState(1, 2), NeedsSignature: true}
+				require.NotZero(t, report.Signature)
+				c.DestroySite(simtest.East)
+				if !isLate {
+					c.DeliverStateReport(simtest.West, report)
+					_, err := promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
+					require.ErrorIs(t, err, proof.ErrEvidenceRefused)
+					c.Promote(simtest.NoEvidence)
+					return
+				}
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), staleStateID)
+				require.NoError(t, err)
+				_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+				require.NoError(t, err)
+				survivor := c.GetSiteNodes(simtest.West)[0]
+				c.WaitUntil("the next key", time.Minute, func() bool { return survivor.GetNode().SignState(2, 1) != 0 })
+				c.DeliverStateReport(simtest.West, report)
+				simtest.RequireVerdict(t, c.ReadPlan().Report, 2)
+				require.NotEmpty(t, c.CheckPromotion(c.ReadPlan().Report))
+			})
+		})
+	}
 }
 
 // A fence with false evidence reaches only one node, and fails. The corrected fence reaches only the other two.

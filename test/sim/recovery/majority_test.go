@@ -185,7 +185,8 @@ func (l *majorityLoss) listCommands() (commands [][]string) {
 	for _, p := range l.deadNodes {
 		names = append(names, p.String())
 	}
-	flags := []string{"--operator=simulation", "--dead-nodes=" + strings.Join(names, ","), "--confirm-nodes-dead=" + sim.ClusterName}
+	flags := []string{"--operator=simulation", "--dead-nodes=" + strings.Join(names, ","), "--confirm-nodes-dead=" + sim.ClusterName,
+		"--confirm-powered-off=" + sim.ClusterName}
 	if l.hasReadableDisks {
 		commands = append(commands, slices.Concat([]string{"dr", "import"}, names, flags))
 	}
