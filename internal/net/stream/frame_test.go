@@ -59,7 +59,7 @@ func TestResponseRoundTrip(t *testing.T) {
 		}
 		isExpired := expected.Code == command.CodeSnapshotExpired
 		expected.IsEarlyExpiry, expected.Page.HasMore = expected.IsEarlyExpiry && isExpired, expected.Page.HasMore && !isExpired
-		expected.MaxWriteStall, expected.RecoveryToken = 0, 0 // Each has a frame of its own.
+		expected.MaxWriteStall, expected.RecoveryToken, expected.StateSignature = 0, 0, 0 // Each has a frame of its own.
 		expected.Result.FailedCondition = rapid.IntRange(0, command.MaxOperationCount).Draw(t, "failedCondition")
 		expected.Result.Counters = command.MakeCounters(rapid.SliceOfN(rapid.Int64(), 0, 5).Draw(t, "counters")...)
 		if len(expected.Page.Items) == 0 {
