@@ -50,7 +50,8 @@ func (p *Process) computeLocationID(storePath string) (uint64, error) {
 	hostName, _ := os.Hostname()
 	machineID, _ := os.ReadFile("/etc/machine-id")
 	productUUID, _ := os.ReadFile("/sys/class/dmi/id/product_uuid")
-	return xxhash.Sum64String(fmt.Sprintln(hostName, machineID, productUUID, p.Self.Addresses.Peer, status.Ino, status.Btime.Sec, status.Btime.Nsec)) | 1, nil
+	host := fmt.Sprintf("%q %q %q %q", hostName, machineID, productUUID, p.Self.Addresses.Peer)
+	return xxhash.Sum64String(fmt.Sprintln(host, status.Ino, status.Btime.Sec, status.Btime.Nsec)) | 1, nil
 }
 
 // claimStore marks a store that its machine has opened, and stops machineLoop once the store is no longer at
