@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -84,27 +85,44 @@ func TestEmptyControllersDoNotRestartFromPromotion(t *testing.T) {
 	})
 }
 
-// A restarted node has no layouts, but its stored topology version must still expose the old controllers.
+// The stored topology version of a restarted node exposes the old controllers. Without a reboot, the nodes admit each other.
 func TestRestartedNodesExposeRolledBackControllers(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: 1}, func(c *sim.Cluster) {
-		c.WaitUntilSettled()
-		var backups []sim.Backup
-		for _, p := range c.GetControllers() {
-			backups = append(backups, p.CopyDisk())
-		}
-		c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: c.GetSiteNodes(simtest.East)[0].Spec.Name})
-		c.RunFor(time.Second)
-		for _, p := range c.Processes {
-			p.Kill()
-		}
-		c.RunFor(2 * sim.MaxRetransmissionTime)
-		for index, p := range c.GetControllers() {
-			p.RestoreDisk(backups[index])
-		}
-		sim.MakeGroupStart(c.GetControllers())()
-		requireNoAdmission(c, t, c.GetNodes())
-	})
+	for name, isRebooted := range map[string]bool{"reboot": true, "restart": false} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				var backups []sim.Backup
+				for _, p := range c.GetControllers() {
+					backups = append(backups, p.CopyDisk())
+				}
+				drained := c.GetSiteNodes(simtest.East)[0]
+				c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name})
+				c.RunFor(time.Second)
+				for _, p := range c.Processes {
+					if p.Kill(); isRebooted {
+						p.CutPower()
+					}
+				}
+				c.RunFor(2 * sim.MaxRetransmissionTime)
+				for index, p := range c.GetControllers() {
+					p.RestoreDisk(backups[index])
+				}
+				sim.MakeGroupStart(c.GetControllers())()
+				if isRebooted {
+					requireNoAdmission(c, t, c.GetNodes())
+					return
+				}
+				sim.MakeGroupStart(c.GetNodes())()
+				require.False(t, c.RunUntil(10*time.Second, func() bool {
+					return slices.ContainsFunc(c.GetNodes(), func(p *sim.Process) bool { return p.GetNode().GetAgent().HasControllerContact() })
+				}))
+				for _, p := range c.GetNodes() {
+					require.Equal(t, topology.NodeDraining, p.GetNode().GetTopology().FindNode(drained.Spec.ID).State)
+				}
+			})
+		})
+	}
 }
 
 // The leader admits the mounted disk under a new replica ID, although that disk already has the group's ID.
