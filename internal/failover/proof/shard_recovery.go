@@ -34,7 +34,13 @@ func ProveCompleteness(
 	if err != nil {
 		return CompletenessProof{}, err
 	}
-	facts := collectSiteFacts(view, nil, secondaries, stateBounds{active: stateID, last: stateID, highestAcked: stateID})
+	// The leases of sync-recover also allow the sync state after it. Only an activation shows that its markers have committed.
+	bounds := stateBounds{highestAcked: stateID}
+	for _, node := range nodes {
+		bounds.active = max(bounds.active, base.StateID(max(node.State.ActiveStateId, node.State.ControllerStateId)))
+	}
+	bounds.last = bounds.active
+	facts := collectSiteFacts(view, nil, secondaries, bounds)
 	facts.damagedShards = survey.listDamagedShards()
 	return CompletenessProof{facts}, nil
 }

@@ -73,6 +73,22 @@ func TestRecoveryProvesNothingAboutLostWrite(t *testing.T) {
 			simtest.RunPuts(c, 1)
 			return slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return p.GetGroup(0) == nil })
 		},
+		"uncommitted marker of a deposed leader": func(c *sim.Cluster, a, _, _, _ *sim.Process) []*sim.Process {
+			healLink := simtest.CutLinkUntilAsync(c)
+			simtest.WaitForThirdVoter(c)
+			c.RunFor(2 * time.Second)
+			dead := slices.DeleteFunc(c.GetSiteNodes(simtest.East), func(p *sim.Process) bool { return p == a || p.GetGroup(0) == nil })
+			healPartition := c.Network.Block([]*sim.Process{a}, c.SelectProcesses(func(p *sim.Process) bool { return p != a }))
+			c.RunFor(2 * time.Second)
+			c.RunOperations(30*time.Second, c.NewPut(0, 0))
+			simtest.HoldDownNodes(dead...)
+			c.RunFor(2 * sim.MaxRetransmissionTime)
+			healLink()
+			simtest.WaitForState(c, 3)
+			healPartition()
+			c.RunFor(10 * time.Second)
+			return dead
+		},
 		"async that has ended": func(c *sim.Cluster, a, b, s, l *sim.Process) []*sim.Process {
 			simtest.DropReplicationTo(c, s, l)
 			c.RunOperations(20*time.Second, c.NewPut(0, 0))
