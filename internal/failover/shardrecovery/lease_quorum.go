@@ -28,25 +28,36 @@ func checkLeaseQuorum(c *failover.Coordinator, view *failover.ClusterView, optio
 			newest = node.State
 		}
 	}
-	silent := slices.DeleteFunc(view.ListNodes(), func(node topology.Node) bool {
-		return !slices.Contains(deadNames, node.Name) || view.FindState(node.ID) != nil || slices.Contains(view.EmptyNodeNames, node.Name)
-	})
-	canRenewLease := func(node topology.Node) bool {
-		size := newest.GetMinQuorumSizes()[uint32(node.ID)]
-		return size != 0 && int(size) <= len(silent)
+	var isolated, silent []topology.Node
+	for _, node := range view.ListNodes() {
+		_, hasAnswered := view.Clocks[node.ID]
+		switch {
+		case !slices.Contains(deadNames, node.Name) || view.FindState(node.ID) != nil || slices.Contains(view.EmptyNodeNames, node.Name):
+		case hasAnswered: // omitIsolatedSite has shown that these elect no leader without a silent node.
+			isolated = append(isolated, node)
+		default:
+			silent = append(silent, node)
+		}
 	}
-	if !slices.ContainsFunc(silent, canRenewLease) {
+	canServe := func() bool {
+		return len(silent) > 0 && slices.ContainsFunc(slices.Concat(silent, isolated), func(node topology.Node) bool {
+			size := newest.GetMinQuorumSizes()[uint32(node.ID)]
+			return size != 0 && int(size) <= len(silent)+len(isolated)
+		})
+	}
+	if !canServe() {
 		return nil
 	}
-	if silent = omitStoppedNodes(c, silent); !slices.ContainsFunc(silent, canRenewLease) {
+	if silent = omitStoppedNodes(c, silent); !canServe() {
 		return nil
 	}
 	var names []string
 	for _, node := range silent {
 		names = append(names, node.Name)
 	}
-	return fmt.Errorf("%w, so nothing is retired: the hosts of %s do not answer, and these are more than half of the storage nodes "+
-		"that ran at their last contact with the controllers, so they can renew each other's leases", ErrDeadNodesMayServe, strings.Join(names, ", "))
+	return fmt.Errorf("%w, so nothing is retired: the hosts of %s do not answer, and the %d dead nodes that may run are more than half of "+
+		"the storage nodes that ran at their last contact with the controllers, so they can renew each other's leases",
+		ErrDeadNodesMayServe, strings.Join(names, ", "), len(silent)+len(isolated))
 }
 
 // omitStoppedNodes returns the nodes whose ports are not known to be closed.
