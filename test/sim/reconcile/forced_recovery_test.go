@@ -22,7 +22,9 @@ import (
 
 func recoverWithout(s *simtest.ReconciledShard, deadNodes ...string) {
 	s.RunFor(10 * time.Second)
-	report, err := shardrecovery.RecoverShards(s.NewCoordinator(nil), s.MakeRecoverOptions(deadNodes...))
+	options := s.MakeRecoverOptions(deadNodes...)
+	options.ConfirmPoweredOff = sim.ClusterName // A paused site stands for one that is off.
+	report, err := shardrecovery.RecoverShards(s.NewCoordinator(nil), options)
 	require.NoError(s.T, err)
 	require.Len(s.T, report.Shards, 1)
 }
