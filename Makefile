@@ -21,11 +21,11 @@ generate:
 dist: $(ARCHITECTURES:%=dist-%)
 	cd dist && sha256sum twinkv-linux-*.* > SHA256SUMS
 
-# A static binary with the license, the manual, the deployment files and the protobuf definitions, as an archive and a Debian package.
+# A static binary with the license, the manual, the examples, the deployment files and the protobuf definitions, as an archive and a Debian package.
 dist-%:
 	rm -rf dist/twinkv-linux-$*
 	GOOS=linux GOARCH=$* $(GO_BUILD) -trimpath -buildvcs=auto -o dist/twinkv-linux-$*/twinkv ./cmd/twinkv
-	cp -R --parents LICENSE $(wildcard README.md CHANGELOG.md api/twinkv/v1/*.proto) clients docs deploy dist/twinkv-linux-$*
+	deploy/copy-manual dist/twinkv-linux-$*
 	tar --owner=0 --group=0 -C dist -czf dist/twinkv-linux-$*.tar.gz twinkv-linux-$*
 	if command -v dpkg-deb >/dev/null; then deploy/build-debian-package dist/twinkv-linux-$* $*; fi
 
