@@ -94,6 +94,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Scans beside transactions](design/scans-beside-transactions.md)
 - [Work that grows with overload](design/overload-feedback.md)
 - [Overload](design/overload.md)
+- [Requests that wait for a lock](design/lock-waits.md)
 - [Several threads in a node](design/parallel-steps.md)
 - [The peak of writes](design/peak-throughput.md)
 - [Placement and switchover](design/placement.md)

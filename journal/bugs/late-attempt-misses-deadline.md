@@ -8,4 +8,4 @@
 
 **Fix.** An attempt that starts near the request's deadline makes the next check a full one.
 
-**Test.** Only that seed shows it. A directed test is missing.
+**Test.** `TestLateAttemptNoticesDeadlineWithinOneTick`, for a repetition and an inspection.

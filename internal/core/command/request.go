@@ -60,7 +60,8 @@ const (
 	// it cannot accept Request.Claim, or the leader cannot tell yet whether it can satisfy RequireBothSites.
 	// Leader is the node itself if a removal locks the shard, so that no other replica would serve it either.
 	CodeNotServing
-	// CodeOverloaded refuses a request because a queue is full.
+	// CodeOverloaded refuses a request because a queue is full. Leader is the node itself if that queue has only the requests
+	// that wait for a lock, so that it would serve others.
 	CodeOverloaded
 	// CodeSecondaryUnavailable refuses RequireBothSites because the secondary site is unreachable or behind, or any
 	// write because its shard has been blocked for MaxWriteStall.
@@ -84,6 +85,9 @@ const (
 	// CodeCount is the number of codes.
 	CodeCount
 )
+
+// CodeKeyOverloaded refuses a request because too many wait for one of its keys. A client gets CodeOverloaded instead.
+const CodeKeyOverloaded Code = 0xff
 
 var codeNames = [CodeCount]string{
 	"ok", "invalid", "not_leader", "no_majority", "not_serving", "overloaded", "secondary_unavailable", "timeout", "leadership_lost", "forbidden",

@@ -176,7 +176,8 @@ func (c *connection) Respond(tag uint64, response *command.Response) {
 		return
 	}
 	// A read that is refused before the node's state machine lacked memory for its page, which says nothing about the load.
-	if response.Code == command.CodeOverloaded && (response.Generation != 0 || call.Request.Command != nil) {
+	// Nor does the full queue of one key.
+	if response.Code == command.CodeOverloaded && (response.Generation != 0 || call.Request.Command != nil) && response.Leader != c.peer.node.ID {
 		c.peer.getThrottle(call).observeRefusal(c.peer.router.getTime())
 	} else {
 		c.peer.getThrottle(call).observeAnswer()

@@ -222,3 +222,26 @@ func TestOutcomeCoversEveryAppendedAttempt(t *testing.T) {
 	require.NotEmpty(t, isAppended)
 	require.Zero(t, requestRouter.GetPendingSize())
 }
+
+// After one refusal, the node answers nothing. A throttled Router would send it only minInFlightLimit further writes.
+func TestOnlyOverloadOfWholeNodeThrottles(t *testing.T) {
+	const callCount = 100
+	for leader, isThrottled := range map[base.NodeID]bool{0: true, 1: false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &testCluster{}
+			cluster.answer = func(*command.Request) *command.Response {
+				if cluster.attemptCount > 1 {
+					return nil
+				}
+				return &command.Response{Code: command.CodeOverloaded, Leader: leader}
+			}
+			requestRouter, stop := cluster.startRouter(10 * time.Second)
+			defer stop()
+			for index := range callCount {
+				requestRouter.Submit(&router.Call{Request: command.Request{Command: encodeWrite(index)}, Handler: handlerFunc(func(router.Outcome) {})})
+				synctest.Wait()
+			}
+			require.Equal(t, isThrottled, cluster.countAttempts() < callCount, "leader=%d", leader)
+		})
+	}
+}

@@ -63,7 +63,7 @@ type Replica interface {
 	// ProposeCommand appends data, and schedules its replication.
 	ProposeCommand(data []byte) (base.LogIndex, error)
 	// QueueForLockedKey does nothing unless a transaction across shards has key. It then delays newer ones, and calls propose
-	// if the key becomes free soon.
+	// once the key is free, unless an earlier call for key still waits.
 	QueueForLockedKey(key []byte, propose func())
 	// AddApplyBarrier runs work on the replica's apply queue, and then finish on the partition's thread.
 	AddApplyBarrier(work func() error, finish func())

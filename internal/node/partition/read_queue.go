@@ -17,6 +17,8 @@ import (
 const (
 	// maxAcceptedReadCount holds three of the largest batches. Unlike writes, reads do not wait for a mode switch.
 	maxAcceptedReadCount = 1 << 15
+	// maxSuspendedReadCount bounds the further reads that wait for intents. It refuses only those that would wait too.
+	maxSuspendedReadCount = 1 << 17
 	// A task ends after maxTaskReadCount reads or maxTaskReadSize bytes. Its answers are sent on the partition's
 	// thread, where writes wait for them.
 	maxTaskReadCount = 128
@@ -63,6 +65,8 @@ type readQueue struct {
 	costlyLoad overload.Limiter
 	// isStalled is set if a task had waited for the disk for timing.ApplyTimeout at the last tick.
 	isStalled bool
+	// suspendedLoad only counts the reads that wait for intents, which are no load.
+	suspendedLoad overload.Limiter
 }
 
 // readTask is the env.Task of one read worker.

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -24,6 +25,9 @@ type pendingWrite struct {
 	requireBothSites bool
 	// exemptSize is size if sendsToRemoteVoter was false at the acceptance, and otherwise zero.
 	exemptSize int
+	// isSuspended is set while the write waits for a lock. AcceptedAt is that of its last resumption, lockedDuration after its arrival.
+	lockedDuration time.Duration
+	isSuspended    bool
 	// data is that of the entry without its stamp. It is appended again if it meets a lock.
 	data []byte
 	// hasSteps is set for an entry of the shard's transactionLeadership, which has no responder and is no load.
@@ -189,6 +193,8 @@ func (p *Partition) checkRequest(r *replica, request *command.Request) command.C
 		return command.CodeDiskFull
 	case r.hasOverdueEntry():
 		return command.CodeSecondaryUnavailable
+	case r.leadership.transactions != nil && r.leadership.transactions.RefusesCommand(request.Command, request.IsMultiTag):
+		return command.CodeKeyOverloaded
 	default:
 		return command.CodeOK
 	}
@@ -259,9 +265,25 @@ func (r *replica) sendsToRemoteVoter() bool {
 	})
 }
 
+// setSuspended takes whether write waits for a lock. It is no load meanwhile, and that time is no latency of its entries.
+func (p *Partition) setSuspended(write *pendingWrite, isSuspended bool) {
+	switch {
+	case write.isSuspended == isSuspended:
+	case isSuspended:
+		p.load.SuspendRequest(write.size)
+		p.load.AddExemptSize(-write.exemptSize)
+	default:
+		p.load.ResumeRequest(write.size)
+		p.load.AddExemptSize(write.exemptSize)
+		write.lockedDuration, write.AcceptedAt = write.lockedDuration+p.now.Sub(write.AcceptedAt), p.now
+	}
+	write.isSuspended = isSuspended
+}
+
 // releaseWrite ends a write that is not acknowledged.
 func (p *Partition) releaseWrite(write *pendingWrite) {
 	if !write.hasSteps {
+		p.setSuspended(write, false)
 		p.load.ReleaseRequest(write.size)
 		p.load.AddExemptSize(-write.exemptSize)
 	}

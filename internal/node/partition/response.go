@@ -21,6 +21,8 @@ func (p *Partition) makeResponse(code command.Code) *command.Response {
 func (p *Partition) makeFailure(r *replica, code command.Code) *command.Response {
 	response := p.makeResponse(code)
 	switch {
+	case code == command.CodeKeyOverloaded:
+		response.Code, response.Leader = command.CodeOverloaded, p.options.Self.ID
 	case r == nil:
 	case r.leadership != nil && r.group.GetTransferTarget() != 0:
 		response.Leader = r.group.GetTransferTarget().GetNode()
@@ -109,13 +111,15 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 	response.Result = write.result
 	response.BothSites = write.requireBothSites || p.isInSync()
 	response.MayBeRevived = a.mayBeRevived && !response.BothSites
-	p.load.CompleteRequest(write.size, p.now.Sub(write.AcceptedAt))
+	latency := p.now.Sub(write.AcceptedAt)
+	p.load.CompleteRequest(write.size, latency)
 	p.load.AddExemptSize(-write.exemptSize)
+	write.AcceptedAt = write.AcceptedAt.Add(-write.lockedDuration)
 	if write.requireBothSites && write.Responder != nil && !p.gate.IsInBothSites(&a.exposed) {
 		p.gate.WaitForFloor(&write.Waiter, response, a.exposed, 0, true)
 		return
 	}
 	p.traffic.RecordWrite(response, p.now.Sub(write.AcceptedAt))
-	p.scheduler.ObserveWrite(p.now.Sub(write.AcceptedAt))
+	p.scheduler.ObserveWrite(latency)
 	p.gate.SendResponse(&write.Waiter, response, a.exposed.Epoch)
 }

@@ -165,7 +165,7 @@ func (h *transactionHost) receiveItem(from base.NodeID, shard base.ShardID, read
 }
 
 func (h *transactionHost) receiveMessage(from base.NodeID, message *txmessage.Message) {
-	if message.Kind == txmessage.KindResult || message.Kind == txmessage.KindRefusal {
+	if message.Kind == txmessage.KindResult || message.Kind == txmessage.KindRefusal || message.Kind == txmessage.KindWait {
 		h.coordinator.ReceiveReply(from, message)
 		return
 	}

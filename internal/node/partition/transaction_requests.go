@@ -1,8 +1,6 @@
 package partition
 
 import (
-	"time"
-
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
@@ -73,6 +71,7 @@ type transactionCall struct {
 
 func (c *transactionCall) Acknowledge(result command.Result, epoch base.Epoch) {
 	r := c.home.replica
+	c.SetWaiting(false)
 	a := acknowledgment{write: c.write, leader: r, exposed: r.makeExposedLog()}
 	a.write.result, a.exposed.Epoch, a.exposed.PrimarySite = result, epoch, c.primarySite
 	a.mayBeRevived = result.Status != command.StatusApplied && (c.home.HasEnded() || r.mayHaveRevivableEntries())
@@ -87,7 +86,12 @@ func (c *transactionCall) GetPrimarySite() base.SiteID { return c.primarySite }
 
 func (c *transactionCall) Fail(code command.Code) { c.home.replica.failWrite(&c.write, code) }
 
+func (c *transactionCall) SetWaiting(isWaiting bool) {
+	c.home.replica.partition.setSuspended(&c.write, isWaiting)
+}
+
 func (c *transactionCall) MarkBlocked() {
+	c.SetWaiting(false)
 	c.home.replica.partition.load.AddExemptSize(c.write.size - c.write.exemptSize)
 	c.write.exemptSize = c.write.size
 }
@@ -114,6 +118,7 @@ func (r *replica) queueLockedWrite(write *pendingWrite) {
 		r.failWrite(write, command.CodeLeadershipLost)
 		return
 	}
+	r.partition.setSuspended(write, true)
 	r.getTransactions().QueueWrite(&lockedWrite{r, *write})
 }
 
@@ -146,13 +151,11 @@ func (w *lockedWrite) Propose() {
 		w.Fail()
 		return
 	}
+	r.partition.setSuspended(&w.write, false)
 	w.write.index = index
 	r.leadership.writes = append(r.leadership.writes, w.write)
 	r.markDirty()
 }
-
-// expirationWaitTimeout bounds the delay of newer transactions if an intent of an expired key does not end. Each pass tries again.
-const expirationWaitTimeout = 100 * time.Millisecond
 
 // lockedExpiration implements txparticipant.Write.
 type lockedExpiration struct {
@@ -163,8 +166,8 @@ type lockedExpiration struct {
 }
 
 func (r expiryReplica) QueueForLockedKey(key []byte, propose func()) {
-	if t := r.leadership.transactions; t != nil && t.GetTable() != nil && t.GetTable().FindLocks(key) != nil {
-		t.QueueExpiration(&lockedExpiration{r.partition, key, r.partition.now.Add(expirationWaitTimeout), propose})
+	if t := r.leadership.transactions; t != nil && t.GetTable() != nil && t.GetTable().FindLocks(key) != nil && !t.HasExpiration(key) {
+		t.QueueExpiration(&lockedExpiration{r.partition, key, r.partition.now.Add(r.partition.settings.MaxWriteStall), propose})
 	}
 }
 
@@ -184,9 +187,23 @@ func (read delayedRead) GetPage() *command.Page           { return &read.page }
 func (read delayedRead) GetTicket() *txparticipant.Ticket { return &read.ticket }
 func (read delayedRead) CheckExpiry() bool                { return read.checkExpiry() }
 
+func (read delayedRead) Suspend(isQueueFull bool) bool {
+	q := &read.replica.partition.reads
+	read.page, read.pageSize = command.Page{}, 0
+	switch {
+	case read.hasEnded(), read.limiter == &q.suspendedLoad && !isQueueFull:
+	case isQueueFull || q.suspendedLoad.GetAcceptedCount() >= maxSuspendedReadCount:
+		read.endWithFailure(command.CodeKeyOverloaded)
+	default:
+		read.setLimiter(&q.suspendedLoad, 0)
+	}
+	return read.hasEnded()
+}
+
 func (read delayedRead) StartLookup() {
-	if !read.checkExpiry() {
-		read.isLookedUp, read.page, read.pageSize = false, command.Page{}, 0
-		read.replica.partition.reads.addRead(read.pendingRead)
+	if q := &read.replica.partition.reads; !read.checkExpiry() {
+		read.isLookedUp = false
+		read.setLimiter(&q.getLoad, 0)
+		q.addRead(read.pendingRead)
 	}
 }

@@ -33,8 +33,6 @@ type attempt struct {
 	rejection *transaction.Rejection
 	// failure, unless it is command.CodeOK, ends the request after an abort.
 	failure command.Code
-	// firstParts are the indexes of the parts that the next attempt prepares before the others.
-	firstParts []int
 	// checkedResult is set with stepCopyCheck and transaction.StepInspect. inspections is then parallel to parts.
 	checkedResult *checkedResult
 	inspections   []transaction.Inspection
@@ -86,6 +84,7 @@ func (r *request) addAttempt() *attempt {
 func (r *request) startAttempt(firstParts []int) {
 	a := r.addAttempt()
 	parts := a.parts
+	r.attempt, r.firstParts = a, nil
 	r.coordinator.AttemptCount++
 	a.beginPhase(transaction.StepPrepare, parts)
 	if len(firstParts) > 0 {
@@ -118,7 +117,7 @@ func (a *attempt) handleVote(p *part, vote *txmessage.Message) {
 		a.votedAt = a.coordinator.host.GetInstant()
 		if a.pendingCount--; a.pendingCount == 0 {
 			a.commitAttempt()
-		} else if a.pendingCount == a.deferredCount {
+		} else if a.pendingCount == a.deferredCount && a.request.awaitTurn() {
 			a.releaseDeferredParts()
 		}
 	case transaction.StatusRejected:
@@ -185,7 +184,7 @@ func (a *attempt) decideAttempt(outcome transaction.Outcome) {
 // handleDecide follows the commit of the decide.
 func (a *attempt) handleDecide(reply *txmessage.Message) {
 	r := a.request
-	a.request = nil
+	a.request, r.attempt = nil, nil
 	a.beginResolves()
 	isAnswered := reply.Status == transaction.StatusAnswered
 	switch isEscalated := isAnswered && r.escalateRetry(&reply.Result); {
@@ -194,7 +193,7 @@ func (a *attempt) handleDecide(reply *txmessage.Message) {
 			result: reply.Result, epoch: max(a.commitEpoch, a.home.GetEpoch()), isFromRejection: a.outcome == transaction.OutcomeReject,
 		})
 	case a.failure == command.CodeOK && (a.outcome == transaction.OutcomeAbort || isEscalated) && r.expireCalls():
-		r.scheduleAttempt(a.firstParts)
+		r.scheduleAttempt()
 		return
 	}
 	if a.failure == command.CodeOK || r.mayBeRevived {

@@ -51,6 +51,8 @@ type Call interface {
 	CheckExpiry() bool
 	// MarkBlocked says that the call has waited for a shard without a leader, so its latency says nothing about the load.
 	MarkBlocked()
+	// SetWaiting takes whether the call waits for a lock, and so is no load.
+	SetWaiting(isWaiting bool)
 }
 
 // AbortReason says why an attempt has ended without a result.
@@ -87,7 +89,7 @@ type Coordinator struct {
 	attempts attemptTable
 	// requests has those with a request ID, by the result of hashRequestID.
 	requests map[uint64]*request
-	// wideRequests run one at a time, in order.
+	// wideRequests take turns, in order. One that waits for a lock or an outage leaves the list meanwhile.
 	wideRequests []*request
 	// paced are the attempts that have reached maxBurstCount.
 	paced            []*attempt
@@ -110,7 +112,7 @@ func New(host Host, exchange *txmessage.Exchange) *Coordinator {
 	}
 }
 
-// ReceiveReply takes a KindResult or a KindRefusal.
+// ReceiveReply takes a KindResult, a KindRefusal or a KindWait.
 func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	c.exchange.ObservePriority(reply.Clock)
 	if reply.Kind == txmessage.KindRefusal && isRoutingFailure(reply.Code) {
@@ -134,6 +136,8 @@ func (c *Coordinator) ReceiveReply(from base.NodeID, reply *txmessage.Message) {
 	switch {
 	case reply.Kind == txmessage.KindRefusal:
 		a.handleRefusal(p, from, reply.Code)
+	case reply.Kind == txmessage.KindWait:
+		a.handleWait(p, from)
 	case a.stepKind == stepCopyCheck:
 		a.handleCopyCheck(p)
 	case a.stepKind == transaction.StepInspect:

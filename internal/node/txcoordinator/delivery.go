@@ -55,7 +55,9 @@ type delivery struct {
 	// mayBeAppended is set if an earlier copy of the step than the latest one may be in a log. That also holds after
 	// any refusal once isPolled is set, because it may answer the poll.
 	mayBeAppended, isPolled bool
-	startedAt, retryAt      env.Instant
+	// isWaiting is set if the latest copy of a prepare has waited for a lock.
+	isWaiting          bool
+	startedAt, retryAt env.Instant
 }
 
 func (a *attempt) releaseDeferredParts() {
@@ -96,6 +98,7 @@ func (a *attempt) sendStep(index int, kind txmessage.Kind) {
 		return
 	}
 	a.buildStep(index, &message)
+	p.isWaiting = p.isWaiting && kind == txmessage.KindPoll
 	if index == 0 {
 		p.state, p.node, p.retryAt = partSent, 0, env.Never
 		c.submitted = message
@@ -164,6 +167,12 @@ func (a *attempt) handleRefusal(p *part, from base.NodeID, code command.Code) {
 			a.failure = command.CodeLeadershipLost
 		}
 		a.abortAttempt(AbortRefusal)
+	case a.stepKind == transaction.StepPrepare && code == command.CodeKeyOverloaded && !p.mayBeAppended && !a.request.mayBeRevived:
+		a.failure = code
+		a.abortAttempt(AbortRefusal)
+	case code == command.CodeKeyOverloaded: // A refusal of the call would not be definite.
+		a.scheduleRetry(p, now.Add(maxBackoff))
+		p.isWaiting = true
 	case isRoutingFailure(code) && p != &a.parts[0]:
 		a.scheduleRetry(p, now)
 		a.coordinator.outages.beginOutage(p.shard, now)
@@ -237,19 +246,37 @@ func (a *attempt) checkAttempt(now env.Instant) {
 		a.abortAttempt(AbortTimeout)
 	default:
 		a.repeatSteps(now)
-		a.countBlockedCalls(now)
+		a.checkWaits(now)
 	}
 }
 
-func (a *attempt) countBlockedCalls(now env.Instant) {
-	c := a.coordinator
-	hasOutage := func(p part) bool { return p.state == partUnsent && c.outages.findOutage(p.shard, now) != nil }
-	if a.request == nil || len(c.outages) == 0 || !slices.ContainsFunc(a.parts, hasOutage) {
+// handleWait takes the report that the prepare of p waits for a lock.
+func (a *attempt) handleWait(p *part, from base.NodeID) {
+	if a.stepKind == transaction.StepPrepare && p.state == partSent && (p == &a.parts[0] || from == p.node) && !p.isWaiting {
+		p.isWaiting = true
+		a.request.setWaiting(true)
+	}
+}
+
+// checkWaits tells the calls whether they wait for a shard without a leader or for a lock, neither of which is load.
+func (a *attempt) checkWaits(now env.Instant) {
+	c, r := a.coordinator, a.request
+	if r == nil {
 		return
 	}
-	for _, call := range a.request.calls {
-		call.MarkBlocked()
-		c.blockedCallCount++
+	hasOutage := len(c.outages) > 0 &&
+		slices.ContainsFunc(a.parts, func(p part) bool { return p.state == partUnsent && c.outages.findOutage(p.shard, now) != nil })
+	isWaiting := slices.ContainsFunc(a.parts, func(p part) bool { return p.state != partDone && p.isWaiting })
+	if hasOutage {
+		for _, call := range r.calls {
+			call.MarkBlocked()
+			c.blockedCallCount++
+		}
+	} else {
+		r.setWaiting(isWaiting)
+	}
+	if (hasOutage || isWaiting) && a.stepKind == transaction.StepPrepare {
+		a.yieldTurn()
 	}
 }
 

@@ -22,6 +22,7 @@ func (c *testCall) Acknowledge(command.Result, base.Epoch) { c.Fail(command.Code
 func (c *testCall) Fail(code command.Code)                 { c.codes = append(c.codes, code) }
 func (c *testCall) NeedsPrimaryCopies() bool               { return false }
 func (c *testCall) GetPrimarySite() base.SiteID            { return 0 }
+func (c *testCall) SetWaiting(bool)                        {}
 func (c *testCall) MarkBlocked()                           {}
 func (c *testCall) CheckExpiry() bool                      { return c.isExpired }
 

@@ -9,6 +9,7 @@
 //	inspection.go  compares a replay or a rejection with the receipts of the other shards
 //	copy_check.go  delays a result that requires both sites
 //	outages.go   sends one probe at a time to a shard without a leader
+//	wide.go      runs one transaction of many shards at a time
 //	recovery.go  the attempts of earlier leaders, and the queries of participants
 //
 // Guarantees:

@@ -55,3 +55,9 @@ func (t outageTable) admitStep(shard base.ShardID, now env.Instant) bool {
 	o.probeAt = now.Add(max(computeBackoff(now.Sub(o.startedAt)), time.Millisecond))
 	return true
 }
+
+// mayLackLeader reports whether shard has an outage, or would begin one with its next step. An intent beside such a step stays
+// undecided for the whole outage if the home's leader fails.
+func (c *Coordinator) mayLackLeader(shard base.ShardID) bool {
+	return len(c.outages) > 0 && c.outages.findOutage(shard, c.host.GetInstant()) != nil || !c.exchange.HasReachablePrimaryVoter(shard)
+}

@@ -96,7 +96,7 @@ func (a *attempt) handleAbortRequest(isOlder bool) {
 		// The next attempt locks no other key until these shards vote.
 		for index := range a.nextIndex {
 			if state := a.parts[index].state; state == partSent || state == partUnsent {
-				a.firstParts = append(a.firstParts, index)
+				r.firstParts = append(r.firstParts, index)
 			}
 		}
 		r.voteTimeout *= 2

@@ -14,12 +14,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
-const (
-	// maxNarrowPartCount is the number of shards above which a transaction is wide.
-	maxNarrowPartCount = 64
-	// initialVoteTimeout is how long the first attempt may block other requests without a new vote.
-	initialVoteTimeout = 100 * time.Millisecond
-)
+// initialVoteTimeout is how long the first attempt may block other requests without a new vote.
+const initialVoteTimeout = 100 * time.Millisecond
 
 // request is one execution of a transaction. It ends with the decide of its last attempt.
 type request struct {
@@ -48,6 +44,10 @@ type request struct {
 	voteTimeout time.Duration
 	// firstExpiresAt is the first value of expiresAt, near which the first call must be answered. Zero means unknown.
 	firstExpiresAt env.Instant
+	// attempt is nil unless one that this leader has started lacks its decide.
+	attempt *attempt
+	// firstParts are the indexes of the parts that the next attempt prepares before the others.
+	firstParts []int
 	// mayBeRevived is set once an attempt has been aborted that may have all votes in the logs of the other site.
 	mayBeRevived bool
 	// retryRule is that of the steps of the next attempt.
@@ -91,7 +91,7 @@ func (c *Coordinator) StartCall(home Home, submitted *command.Request, call Call
 	r.calls = append(r.calls, call)
 	r.expiresAt = c.host.GetInstant().Add(c.host.GetMaxWriteStall())
 	if isNew {
-		r.scheduleAttempt(nil)
+		r.scheduleAttempt()
 	}
 }
 
@@ -115,7 +115,7 @@ func (c *Coordinator) StartReapplication(home Home, parts []command.ReappliedPar
 		r.parts = append(r.parts, transaction.Part{Shard: part.Shard, Data: part.Data})
 	}
 	r.reappliedParts, r.calls, r.expiresAt = parts, []Call{call}, c.host.GetInstant().Add(c.host.GetMaxWriteStall())
-	r.scheduleAttempt(nil)
+	r.scheduleAttempt()
 }
 
 func hashRequestID(home Home, requestID []byte) uint64 {
@@ -141,18 +141,14 @@ func (c *Coordinator) addRequest(home Home, requestID []byte, fingerprint uint64
 	return r
 }
 
-func (r *request) isWide() bool { return len(r.parts) > maxNarrowPartCount }
-
-// scheduleAttempt starts an attempt, or queues a wide request. The parts with the indexes in firstParts precede the others.
-func (r *request) scheduleAttempt(firstParts []int) {
-	c, isRepeated := r.coordinator, len(firstParts) > 0
-	if r.isWide() && (len(c.wideRequests) == 0 || c.wideRequests[0] != r) {
-		if c.wideRequests = append(c.wideRequests, r); len(c.wideRequests) > 1 {
-			return
-		}
+// scheduleAttempt starts an attempt, or queues a wide request.
+func (r *request) scheduleAttempt() {
+	if !r.awaitTurn() {
+		return
 	}
-	for index := 1; index < len(r.parts) && len(c.outages) > 0 && !isRepeated; index++ { // Other keys stay free during an outage.
-		if c.outages.findOutage(r.parts[index].Shard, c.host.GetInstant()) != nil {
+	c, firstParts := r.coordinator, r.firstParts
+	for index := 1; index < len(r.parts) && len(r.firstParts) == 0; index++ { // Other keys stay free during an outage.
+		if c.mayLackLeader(r.parts[index].Shard) {
 			firstParts = append(firstParts, index)
 		}
 	}
@@ -183,6 +179,7 @@ func (r *request) acknowledgeCalls(checked checkedResult) {
 	if r.isAnswered {
 		markReplayed(&checked.result)
 	}
+	r.setWaiting(false)
 	r.calls, r.isAnswered = nil, true
 	r.confirmResult(calls, checked, needsInspection)
 }
@@ -193,12 +190,7 @@ func (r *request) endRequest(code command.Code) {
 	if r.calls = nil; c.requests[r.key] == r {
 		delete(c.requests, r.key)
 	}
-	if index := slices.Index(c.wideRequests, r); index >= 0 {
-		c.wideRequests = slices.Delete(c.wideRequests, index, index+1)
-		if index == 0 && len(c.wideRequests) > 0 {
-			c.wideRequests[0].scheduleAttempt(nil)
-		}
-	}
+	r.endTurn()
 	for _, call := range calls {
 		call.Fail(code)
 	}
@@ -220,14 +212,8 @@ func (r *request) expireCalls() (isAwaited bool) {
 	return isAwaited
 }
 
-// expireWideRequests ends the queued requests that nobody awaits.
-func (c *Coordinator) expireWideRequests() {
-	for index := len(c.wideRequests) - 1; index > 0; index-- {
-		if index >= len(c.wideRequests) {
-			continue
-		}
-		if r := c.wideRequests[index]; r.home.HasEnded() || !r.expireCalls() {
-			r.endRequest(command.CodeLeadershipLost)
-		}
+func (r *request) setWaiting(isWaiting bool) {
+	for _, call := range r.calls {
+		call.SetWaiting(isWaiting)
 	}
 }

@@ -30,6 +30,8 @@ const (
 	KindAbortRequest
 	// KindCopyCheck asks the leader of Shard for a KindResult once the primary site holds all that the shard has committed.
 	KindCopyCheck
+	// KindWait tells the sender of a prepare that it waits for a lock in Shard. It needs version.V6.
+	KindWait
 )
 
 // Message is one request or reply. Step.Attempt is always set, and the other fields as the Kind requires.
@@ -131,7 +133,7 @@ func (m *Message) ReadFrom(reader *codec.Reader, shard base.ShardID) {
 		m.IsOlder = reader.ReadBool()
 	case KindCopyCheck:
 		m.PrimarySite = base.SiteID(reader.ReadBounded(base.SiteCount - 1))
-	case KindPoll, KindQuery:
+	case KindPoll, KindQuery, KindWait:
 	default:
 		reader.Fail()
 	}

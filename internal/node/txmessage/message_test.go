@@ -24,6 +24,7 @@ func listTestMessages() []Message {
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusPrepared, Vote: transaction.Vote{Version: 5, Epoch: 6}, Clock: 8},
 		{Kind: KindResult, Shard: testShard, Step: reply, Status: transaction.StatusRejected, Result: command.Result{Status: command.StatusConditionFailed, Version: 4}},
 		{Kind: KindRefusal, Shard: testShard, Step: reply, Code: command.CodeNotLeader, Leader: 2},
+		{Kind: KindWait, Shard: testShard, Step: reply},
 		{Kind: KindQuery, Shard: testShard, Step: query},
 		{Kind: KindAbortRequest, Shard: testShard, Step: query, IsOlder: true},
 	}

@@ -40,6 +40,11 @@ func (r *Router) FindLeader(shard base.ShardID) base.NodeID {
 	return r.findCandidate(r.cluster.GetLayout(shard), 0)
 }
 
+// HasReachablePrimaryVoter reports whether one of the two primary voters in the layout of shard is reachable.
+func (r *Router) HasReachablePrimaryVoter(shard base.ShardID) bool {
+	return slices.ContainsFunc(r.cluster.GetLayout(shard)[:topology.SlotSecondaryVoter], r.checkCandidate)
+}
+
 // ObserveRefusal takes a refusal from sender, which names leader or else zero.
 func (r *Router) ObserveRefusal(shard base.ShardID, sender, leader base.NodeID) {
 	if r.FindLeader(shard) != sender { // An earlier refusal has changed the route already.

@@ -7,6 +7,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
@@ -15,6 +16,8 @@ type Host interface {
 	GetInstant() env.Instant
 	GetWallTime() time.Time
 	GetStateID() base.StateID
+	GetClusterVersion() version.Version
+	GetMaxWriteStall() time.Duration
 	// GetNextRound returns when an entry that is proposed now is sent and synced.
 	GetNextRound() env.Instant
 }
@@ -55,8 +58,7 @@ type Participant struct {
 	contended, recording shardList
 	// contentionCheckAt and recordCheckAt are when those two lists are next visited.
 	contentionCheckAt, recordCheckAt env.Instant
-	// claims is the scratch space of grantWaiters, and encodedStep that of measureStep.
-	claims      map[string]claim
+	// encodedStep is the scratch space of measureStep.
 	encodedStep []byte
 	// freeRequests and freeQueues are reused, the latest first, because those are still in the processor's cache.
 	freeRequests []*request
@@ -66,7 +68,7 @@ type Participant struct {
 // New returns a Participant without shards.
 func New(host Host, exchange *txmessage.Exchange) *Participant {
 	return &Participant{
-		host: host, exchange: exchange, claims: map[string]claim{},
+		host: host, exchange: exchange,
 		changed: shardList{flag: 1 << 0}, proposing: shardList{flag: 1 << 1}, contended: shardList{flag: 1 << 2}, recording: shardList{flag: 1 << 3},
 	}
 }

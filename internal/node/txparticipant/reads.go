@@ -19,6 +19,9 @@ import (
 // initialHoldTimeout is below the timeout after which a coordinator aborts an attempt that lacks a vote.
 const initialHoldTimeout = 50 * time.Millisecond
 
+// maxHoldReadCount bounds the reads that wait for one key or range. It exceeds the largest batch.
+const maxHoldReadCount = 1 << 14
+
 // Read is a linearizable get or scan whose lookup could start.
 type Read interface {
 	// GetQuery returns the query, whose Limit Shard.FinishLookup may lower.
@@ -28,6 +31,8 @@ type Read interface {
 	GetPage() *command.Page
 	// CheckExpiry fails the read if its deadline or its leadership has passed, and reports whether it has ended.
 	CheckExpiry() bool
+	// Suspend precedes each wait, which lasts until StartLookup. It may fail the read, and reports whether that has ended.
+	Suspend(isQueueFull bool) bool
 	// StartLookup leads to Shard.FinishLookup, unless the read ends.
 	StartLookup()
 }
@@ -60,6 +65,10 @@ type scope struct {
 	// first and last, unless empty, are inclusive bounds.
 	first, last          string
 	isPrefix, isWorkList bool
+	// With isExtended, a hold also withholds the votes for the keys after last, up to extendedLast unless that is empty. It waits
+	// for no intent of those keys.
+	isExtended   bool
+	extendedLast string
 }
 
 type holdPhase uint8
@@ -119,6 +128,14 @@ func (h *hold) isWrittenBy(intent *transaction.Intent) bool {
 	return slices.ContainsFunc(intent.Locks, func(lock transaction.Lock) bool { return lock.IsWritten && h.containsKey(lock.Key) })
 }
 
+// withholdsKeyOf reports whether intent writes a key of the hold's scope, or of its extension.
+func (h *hold) withholdsKeyOf(intent *transaction.Intent) bool {
+	if !h.isExtended {
+		return h.isWrittenBy(intent)
+	}
+	return (&hold{scope: scope{key: h.key, first: h.first, last: h.extendedLast, isPrefix: true}}).isWrittenBy(intent)
+}
+
 // listWriters returns the intents that write the scope of h. The caller must not change them.
 func (s *Shard) listWriters(h *hold) []*transaction.Intent {
 	if h.isPrefix {
@@ -137,7 +154,9 @@ func (s *Shard) AdmitRead(read Read) bool {
 	case !dependsOnIntents(query):
 		return true
 	case s.table == nil && s.mayHaveIntents:
-		s.deferredReads = append(s.deferredReads, read)
+		if !read.Suspend(false) {
+			s.deferredReads = append(s.deferredReads, read)
+		}
 		return false
 	case query.Kind == command.QueryScan:
 		s.recordScanWriters(read)
@@ -147,7 +166,7 @@ func (s *Shard) AdmitRead(read Read) bool {
 	case s.table.CountIntents() == 0 || len(s.listWriters(&hold{scope: makeScopeWithoutKey(query), keyBytes: query.Key})) == 0:
 		return true
 	default:
-		s.delayRead(read, makeScope(query))
+		s.delayRead(read, makeScope(query), nil)
 		return false
 	}
 }
@@ -173,20 +192,29 @@ func (s *Shard) FinishLookup(read Read) (isValid bool) {
 		s.markChanged()
 	}
 	if !isValid {
-		s.delayRead(read, makeScope(read.GetQuery()))
+		s.delayRead(read, makeScope(read.GetQuery()), nil)
 	}
 	return isValid
 }
 
-func (s *Shard) delayRead(read Read, readScope scope) {
+// delayRead adds read to the hold of readScope. A new hold continues previous, which may be nil.
+func (s *Shard) delayRead(read Read, readScope scope, previous *hold) {
 	h := s.holdsByScope[readScope]
+	if read.Suspend(h != nil && len(h.waiting) >= maxHoldReadCount) {
+		return
+	}
 	if h == nil {
 		if s.holdsByScope == nil {
 			s.holdsByScope = map[scope]*hold{}
 		}
 		h = &hold{scope: readScope, keyBytes: []byte(readScope.key), timeout: initialHoldTimeout, startedAt: s.participant.host.GetInstant()}
 		s.holds, s.holdsByScope[readScope] = append(s.holds, h), h
-		s.beginDraining(h)
+		if previous != nil {
+			h.timeout = previous.timeout
+		}
+		if s.beginDraining(h); previous != nil && previous.isExtended && previous.phase == phaseReading { // Its votes stay withheld.
+			h.threshold, h.deadline = previous.threshold, previous.deadline
+		}
 	}
 	h.waiting = append(h.waiting, read)
 	s.participant.ReadWaitCount++
@@ -222,7 +250,7 @@ func (s *Shard) releaseVote(r *request) bool {
 		return true
 	}
 	isWithheldBy := func(h *hold) bool {
-		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.isWrittenBy(r.intent)
+		return (h.phase == phaseReading || h.phase == phaseDraining && r.intent.Priority > h.threshold) && h.withholdsKeyOf(r.intent)
 	}
 	if slices.ContainsFunc(s.holds, isWithheldBy) || !s.isDurable() {
 		return false

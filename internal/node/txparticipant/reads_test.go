@@ -114,10 +114,11 @@ type testRead struct {
 func (r *testRead) GetQuery() *command.Query {
 	return &command.Query{Kind: command.QueryGet, Key: testKey}
 }
-func (r *testRead) GetPage() *command.Page { return &r.page }
-func (r *testRead) GetTicket() *Ticket     { return &r.ticket }
-func (r *testRead) CheckExpiry() bool      { return false }
-func (r *testRead) StartLookup()           { r.lookupCount++ }
+func (r *testRead) GetPage() *command.Page        { return &r.page }
+func (r *testRead) GetTicket() *Ticket            { return &r.ticket }
+func (r *testRead) CheckExpiry() bool             { return false }
+func (r *testRead) Suspend(isQueueFull bool) bool { return isQueueFull }
+func (r *testRead) StartLookup()                  { r.lookupCount++ }
 
 // The lookup could see a transaction that has followed the acknowledgment of this vote, and miss the vote's own.
 func TestVoteDuringLookupRepeatsIt(t *testing.T) {
@@ -181,4 +182,12 @@ func TestVoteWaitsForSecondDisk(t *testing.T) {
 	require.Empty(t, s.takeVotes())
 	s.needsPartner, s.Now = false, s.participant.Advance()
 	require.Equal(t, []uint64{20}, s.takeVotes())
+}
+
+func TestReadsOfOneHoldAreBounded(t *testing.T) {
+	s := newTestShard(t, 20)
+	for range maxHoldReadCount + 1 {
+		require.False(t, s.AdmitRead(&testRead{}))
+	}
+	require.Len(t, s.holds[0].waiting, maxHoldReadCount)
 }

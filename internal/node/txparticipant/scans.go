@@ -10,8 +10,9 @@ import (
 
 // The lookup of a scan starts at once. Its page covers the keys up to its last item, or all remaining keys if it has no more. It is
 // valid unless one of those keys, present or not, had an intent with a sent vote at some time during the lookup. Such a key
-// becomes a placeholder if the query allows that. Otherwise the lookup is repeated under a hold of the covered range, and under
-// one of the query's whole range if the first keys of its page have then moved beyond that hold.
+// becomes a placeholder if the query allows that. Otherwise the lookup is repeated under a hold of the covered range.
+// If the first keys of its page have then moved beyond that hold, the next ones withhold the votes in the query's whole range. Each
+// still waits only for the intents of the latest page.
 
 // maxHeldItemCount bounds a lookup under a hold, for which votes wait. A page with that many items before its first such key
 // ends there instead.
@@ -116,11 +117,11 @@ func (s *Shard) finishScanLookup(read Read) (isValid bool) {
 		covered = makePageScope(query, page)
 	}
 	if exceedsHold {
-		covered = makeRangeScope(query)
+		covered.isExtended, covered.extendedLast = true, makeRangeScope(query).last
 	} else if h != nil { // The same hold keeps its increased timeout.
 		covered = h.scope
 	}
-	s.delayRead(read, covered)
+	s.delayRead(read, covered, h)
 	return false
 }
 

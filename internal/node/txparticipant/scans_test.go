@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 type testScan struct {
@@ -135,7 +133,7 @@ func TestScanOfQueueHeadEndsBesideDeletesInKeyOrder(t *testing.T) {
 }
 
 // The attempt with priority 40 stays undecided, and no page of the scan covers its key.
-func TestKnownIssueScanOfQueueHeadWaitsForIntentBeyondPage(t *testing.T) {
+func TestScanOfQueueHeadWaitsForNoIntentBeyondPage(t *testing.T) {
 	s, scan := newTestShard(t), newTestScan("", command.ScanScope{})
 	s.writtenKeys, scan.query.Limit = map[transaction.Priority]string{10: "a1", 20: "a2", 40: "a9"}, 1
 	require.Equal(t, []uint64{40}, s.applyStep(transaction.StepPrepare, 40))
@@ -151,7 +149,29 @@ func TestKnownIssueScanOfQueueHeadWaitsForIntentBeyondPage(t *testing.T) {
 	require.False(t, s.FinishLookup(scan))
 
 	s.applyStep(transaction.StepResolve, 20)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, 2, scan.lookupCount) })
-	s.applyStep(transaction.StepResolve, 40)
 	require.Equal(t, 2, scan.lookupCount)
+	scan.page = makePage(true, "a3")
+	require.True(t, s.FinishLookup(scan))
+}
+
+// The deletes of a2 and a3 have voted before the hold of the whole range. That of a4 must stay withheld until the scan ends.
+func TestScanOfQueueHeadWithholdsVotesAcrossLookups(t *testing.T) {
+	s, scan := newTestShard(t), newTestScan("", command.ScanScope{})
+	s.writtenKeys, scan.query.Limit = map[transaction.Priority]string{10: "a1", 20: "a2", 30: "a3", 40: "a4"}, 1
+	for _, priority := range []transaction.Priority{10, 20, 30} {
+		s.applyStep(transaction.StepPrepare, priority)
+	}
+	require.True(t, s.AdmitRead(scan))
+	for index, priority := range []transaction.Priority{10, 20, 30} {
+		scan.page = makePage(true, s.writtenKeys[priority])
+		require.False(t, s.FinishLookup(scan))
+		if priority == 20 {
+			require.Empty(t, s.applyStep(transaction.StepPrepare, 40))
+		}
+		require.Empty(t, s.applyStep(transaction.StepResolve, priority))
+		require.Equal(t, index+1, scan.lookupCount)
+	}
+	scan.page = makePage(true, "a4")
+	require.True(t, s.FinishLookup(scan))
+	require.Equal(t, []uint64{40}, s.takeVotes())
 }

@@ -130,8 +130,10 @@ func (s *Shard) ReceiveMessage(from base.NodeID, message *txmessage.Message) {
 }
 
 func (s *Shard) answerPoll(from base.NodeID, poll *txmessage.Message) {
-	switch intent := s.table.FindIntent(poll.Step.Attempt); {
-	case s.findPrepare(poll.Step.Attempt) != nil:
+	switch intent, pending := s.table.FindIntent(poll.Step.Attempt), s.findPrepare(poll.Step.Attempt); {
+	case pending != nil && pending.wait != nil: // The first report may be lost.
+		s.reportWait(pending)
+	case pending != nil:
 	case intent == nil:
 		s.sendMessage(from, new(poll.MakeRefusal(command.CodeLeadershipLost, 0)))
 	case s.isDurable():
@@ -212,6 +214,9 @@ func (s *Shard) handleResult(r *request, result *transaction.StepResult) {
 	s.table.ApplyResult(result)
 	if result.Added != nil {
 		s.observeIntent(result.Added)
+	}
+	if result.Removed != nil && len(s.waitedKeys) > 0 {
+		s.observeEndedHolder(result.Removed)
 	}
 	if len(s.endingIntents) > 0 && result.Kind != transaction.StepPrepare {
 		delete(s.endingIntents, result.Attempt)

@@ -54,7 +54,7 @@ func (p *Participant) runTimers() env.Instant {
 
 func (s *Shard) checkContention(now env.Instant) {
 	s.expireReads()
-	s.expireWrites()
+	s.checkWaiters(now)
 	switch {
 	case s.table == nil:
 		s.isLoading = s.isLoading || s.leadership.LoadTable(s.finishLoad)
@@ -67,9 +67,10 @@ func (s *Shard) checkContention(now env.Instant) {
 	s.markContended()
 }
 
-// requestAborts reports the intents that block a waiter or a read to their homes, and returns their number.
+// requestAborts reports the intents that block a waiter or a read to their homes, and returns their number. A waiter for a
+// stalled key reports only the holders that have stalled it.
 func (s *Shard) requestAborts(now env.Instant) int {
-	isReported, isVisited := map[transaction.AttemptID]bool{}, map[string]bool{}
+	isReported, isVisited := map[transaction.AttemptID]bool{}, map[*keyQueue]bool{}
 	reportHolder := func(intent *transaction.Intent, isOlder bool, wait time.Duration) {
 		if (isOlder || wait >= stallReportDelay) && !isReported[intent.Attempt] && !s.endingIntents[intent.Attempt] {
 			isReported[intent.Attempt] = isOlder
@@ -81,14 +82,20 @@ func (s *Shard) requestAborts(now env.Instant) int {
 		if w == nil || w.isGranted || !r.isWide && now.Sub(w.startedAt) < abortDelay {
 			continue
 		}
-		for _, lock := range w.locks {
-			held := s.table.FindLocks(lock.Key)
-			if held == nil || isVisited[string(lock.Key)] || held.IsShared && lock.IsShared && !w.isUncertain {
+		for index, q := range w.queues {
+			if isVisited[q] {
 				continue
 			}
-			isVisited[string(lock.Key)] = true
+			lock := &w.locks[index]
+			held := s.table.FindLocks(lock.Key)
+			if held == nil || held.IsShared && lock.IsShared && !w.isUncertain || w.isStalled && !q.isStalled {
+				continue
+			}
+			isVisited[q] = true
 			for _, intent := range held.Holders {
-				reportHolder(intent, compareAges(w.age, age{intent.Priority, intent.Attempt.Home}) < 0, now.Sub(w.startedAt))
+				if !q.isPassing(intent) {
+					reportHolder(intent, compareAges(w.age, age{intent.Priority, intent.Attempt.Home}) < 0, now.Sub(w.startedAt))
+				}
 			}
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/node/txmessage"
 )
 
 // Write is a single-tag write whose entry has had command.StatusKeyLocked, or the removal of an expired key.
@@ -23,9 +25,10 @@ type Write interface {
 
 type waiterQueue struct {
 	// waiters is sorted by age, oldest first. It may contain requests without a wait, until the next grantWaiters.
-	waiters []*request
-	// waitedKeys counts the waiters of each key.
-	waitedKeys map[string]int
+	waiters    []*request
+	waitedKeys map[string]*keyQueue
+	// passCount numbers the calls of grantWaiters.
+	passCount uint64
 	// endingIntents have a decide or a resolve that precedes every request which is queued from now on. It is maintained only
 	// while there are waiters.
 	endingIntents map[transaction.AttemptID]bool
@@ -35,15 +38,25 @@ type waiterQueue struct {
 
 // wait is the state of a request in a waiterQueue.
 type wait struct {
-	age       age
-	locks     []transaction.Lock
+	age age
+	// queues is parallel to locks.
+	locks  []transaction.Lock
+	queues []*keyQueue
+	// size is that of the encoded command.
+	size      int
 	startedAt env.Instant
+	// isReported is set once the home has been told that its prepare waits.
+	isExpiration, isReported bool
 	// retryAt is zero unless the request has met a lock that no intent explains: that of a job or of its request ID.
 	retryAt env.Instant
-	// isUncertain is set if the outcome of an addition depends on the intents. It then waits until its keys have none.
+	// isUncertain is set if the outcome of an addition depends on the intents. It then waits until its keys have none. Beside
+	// a stalled one it waits only until recheckAt, because the others may have left a value that meets its bounds either way.
 	isUncertain bool
+	recheckAt   env.Instant
 	// isGranted is set while a request with an exclusive lock is proposed again. It keeps younger requests from overtaking it meanwhile.
 	isGranted bool
+	// isStalled is set if the last grantWaiters found it waiting for the holders of a stalled key.
+	isStalled bool
 	// predecessor, unless it is nil, is a prepare whose entry must be applied first.
 	predecessor *request
 }
@@ -58,14 +71,6 @@ func compareAges(a, b age) int {
 	return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.home, b.home))
 }
 
-// claim is what the holders and the older waiters of a key leave to a waiter.
-type claim struct {
-	// hasHolder and hasExclusiveHolder omit the endingIntents.
-	hasHolder, hasExclusiveHolder bool
-	// isBlocked is set if an older waiter excludes all others, and isShared if one has been granted a shared lock.
-	isBlocked, isShared bool
-}
-
 // listLocks returns the locks of an encoded command that the state machine or the stream server has validated.
 func listLocks(data []byte) []transaction.Lock {
 	var decoded command.Command
@@ -76,12 +81,18 @@ func listLocks(data []byte) []transaction.Lock {
 }
 
 // QueueWrite proposes write again once its keys have no intent.
-func (s *Shard) QueueWrite(write Write) { s.addWriteWaiter(write) }
+func (s *Shard) QueueWrite(write Write) { s.addWriteWaiter(write, false) }
+
+// HasExpiration reports whether the removal of key is waiting.
+func (s *Shard) HasExpiration(key []byte) bool {
+	q := s.waitedKeys[string(key)]
+	return q != nil && q.hasExpiration
+}
 
 // QueueExpiration is QueueWrite for a write that is not queued again if it meets a lock. So it also waits for the prepares that
-// are proposed and not applied, which may lock its keys.
+// are proposed and not applied, which may lock its keys. HasExpiration must be false for those.
 func (s *Shard) QueueExpiration(write Write) {
-	w := s.addWriteWaiter(write)
+	w := s.addWriteWaiter(write, true)
 	for _, r := range slices.Backward(slices.Concat(slices.Concat(s.proposedEntries...), s.queue)) {
 		if r.isPending && r.step.Kind == transaction.StepPrepare {
 			w.predecessor, r.isListed = r, true
@@ -96,35 +107,43 @@ func (w *wait) awaitsPredecessor() bool {
 	return r != nil && r.isPending && r.intent == nil && (r.wait == nil || r.wait.isGranted)
 }
 
-func (s *Shard) addWriteWaiter(write Write) *wait {
-	locks := listLocks(write.GetCommand())
-	for index := range locks {
-		locks[index].IsShared = false
+func (s *Shard) addWriteWaiter(write Write, isExpiration bool) *wait {
+	p, data := s.participant, write.GetCommand()
+	w := &wait{age: age{p.exchange.AllocatePriority(p.host.GetWallTime()), s.id}, locks: listLocks(data), size: len(data), isExpiration: isExpiration}
+	for index := range w.locks {
+		w.locks[index].IsShared = false
 	}
-	p, r := s.participant, &request{write: write}
-	s.addWaiter(r, age{p.exchange.AllocatePriority(p.host.GetWallTime()), s.id}, locks)
-	s.classifyConflict(r.wait)
-	return r.wait
+	s.addWaiter(&request{write: write}, w)
+	s.classifyConflict(w)
+	return w
 }
 
-// queueBehindWaiters adds a new prepare to the queue if a waiter has one of its keys, and reports whether it did. Otherwise a
-// stream of additions would starve every exclusive request.
+func newPrepareWait(step *transaction.Step, locks []transaction.Lock) *wait {
+	return &wait{age: age{step.Prepare.Priority, step.Attempt.Home}, locks: locks, size: len(step.Prepare.Part)}
+}
+
+// queueBehindWaiters takes a new prepare if a waiter has one of its keys, and reports whether it did. Otherwise a stream of
+// additions would starve every exclusive request.
 func (s *Shard) queueBehindWaiters(r *request) bool {
 	if len(s.waitedKeys) == 0 {
 		return false
 	}
 	locks := listLocks(r.step.Prepare.Part)
-	isWaited := slices.ContainsFunc(locks, func(lock transaction.Lock) bool { return s.waitedKeys[string(lock.Key)] > 0 })
-	if isWaited {
-		s.addWaiter(r, age{r.step.Prepare.Priority, r.step.Attempt.Home}, locks)
+	switch {
+	case !slices.ContainsFunc(locks, func(lock transaction.Lock) bool { return s.waitedKeys[string(lock.Key)] != nil }):
+		return false
+	case s.canReportWaits() && len(r.step.Prepare.Reapplication) == 0 && s.hasFullQueue(locks, false):
+		s.refuseRequest(r, command.CodeKeyOverloaded)
+	default:
+		s.addWaiter(r, newPrepareWait(&r.step, locks))
 	}
-	return isWaited
+	return true
 }
 
 // queueWaiter takes a prepare whose entry has met a lock.
 func (s *Shard) queueWaiter(r *request) {
 	if r.wait == nil {
-		s.addWaiter(r, age{r.step.Prepare.Priority, r.step.Attempt.Home}, listLocks(r.step.Prepare.Part))
+		s.addWaiter(r, newPrepareWait(&r.step, listLocks(r.step.Prepare.Part)))
 	}
 	r.wait.isGranted = false
 	s.classifyConflict(r.wait)
@@ -138,26 +157,33 @@ func (s *Shard) classifyConflict(w *wait) {
 			hasHolder, hasConflict = true, hasConflict || !held.IsShared || !w.locks[index].IsShared
 		}
 	}
-	w.isUncertain = hasHolder && !hasConflict
+	now := s.participant.host.GetInstant()
+	w.isUncertain, w.recheckAt = hasHolder && !hasConflict, now.Add(max(now.Sub(w.startedAt), initialStallTimeout))
 	if !hasHolder {
-		w.retryAt = s.participant.host.GetInstant().Add(abortDelay)
+		w.retryAt = now.Add(abortDelay)
 	}
 }
 
-func (s *Shard) addWaiter(r *request, age age, locks []transaction.Lock) {
+func (s *Shard) addWaiter(r *request, w *wait) {
 	now := s.participant.host.GetInstant()
 	if s.waitedKeys == nil {
-		s.waitedKeys, s.endingIntents = map[string]int{}, map[transaction.AttemptID]bool{}
+		s.waitedKeys, s.endingIntents = map[string]*keyQueue{}, map[transaction.AttemptID]bool{}
 	}
-	for _, lock := range locks {
-		s.waitedKeys[string(lock.Key)]++
+	r.wait, r.isListed, w.startedAt, w.queues = w, true, now, make([]*keyQueue, len(w.locks))
+	for index := range w.locks {
+		q := s.waitedKeys[string(w.locks[index].Key)]
+		if q == nil {
+			q = &keyQueue{key: string(w.locks[index].Key), progressAt: now, stallTimeout: initialStallTimeout}
+			s.waitedKeys[q.key] = q
+		}
+		w.queues[index] = q
+		q.countWaiter(r, &w.locks[index], 1)
 	}
 	index := len(s.waiters)
-	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, age) > 0) {
+	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, w.age) > 0) {
 		index--
 	}
-	r.isListed = true
-	r.wait, s.waiters = &wait{age: age, locks: locks, startedAt: now}, slices.Insert(s.waiters, index, r)
+	s.waiters = slices.Insert(s.waiters, index, r)
 	s.participant.LockWaitCount++
 	s.markChanged()
 	s.markContended()
@@ -167,9 +193,9 @@ func (s *Shard) addWaiter(r *request, age age, locks []transaction.Lock) {
 }
 
 func (s *Shard) removeWaiter(r *request) {
-	for _, lock := range r.wait.locks {
-		if s.waitedKeys[string(lock.Key)]--; s.waitedKeys[string(lock.Key)] == 0 {
-			delete(s.waitedKeys, string(lock.Key))
+	for index, q := range r.wait.queues {
+		if q.countWaiter(r, &r.wait.locks[index], -1); q.waiterCount == 0 {
+			delete(s.waitedKeys, q.key)
 		}
 	}
 	r.wait = nil
@@ -184,62 +210,88 @@ func (s *Shard) observeEndingIntent(attempt transaction.AttemptID) {
 	}
 }
 
-// grantWaiters queues for the next round each waiter that conflicts with no holder and no older waiter.
+// grantWaiters queues for the next round each waiter that conflicts with no holder and no older waiter. A waiter for a stalled
+// key counts for no younger one, on any of its keys, because delaying those would not shorten its wait.
 func (s *Shard) grantWaiters() {
 	if len(s.waiters) == 0 {
 		return
 	}
-	now, claims := s.participant.host.GetInstant(), s.participant.claims
+	now := s.participant.host.GetInstant()
+	s.passCount++
 	for _, r := range s.waiters {
 		w := r.wait
 		if w == nil {
 			continue
 		}
-		isReady := !w.isGranted && w.retryAt <= now && !w.awaitsPredecessor()
-		if isReady && !slices.ContainsFunc(w.locks, func(lock transaction.Lock) bool { return w.isBlockedBy(s.getClaim(lock.Key), &lock) }) {
-			w.isGranted = true
-			if s.queueRequest(r); r.write != nil { // It takes no lock, and precedes the younger waiters in the log.
-				s.removeWaiter(r)
-				continue
-			}
-			if !slices.ContainsFunc(w.locks, isExclusive) { // Otherwise a stream of additions would keep passing through the queue.
-				s.removeWaiter(r)
-			}
+		var isBlocked bool
+		isBlocked, w.isStalled = s.checkConflicts(w, now)
+		if !isBlocked && !w.isGranted && w.retryAt <= now && !w.awaitsPredecessor() {
+			s.grantWaiter(r, now)
 		}
-		for _, lock := range w.locks {
-			c := s.getClaim(lock.Key)
-			if !c.isBlocked {
-				c.isBlocked, c.isShared = !w.isGranted || !lock.IsShared, true
-				claims[string(lock.Key)] = c
+		if r.write != nil && w.isGranted || w.isStalled && !w.isGranted { // A write takes no lock, and precedes the younger waiters in the log.
+			continue
+		}
+		for index, q := range w.queues {
+			if !q.isBlocked {
+				q.isBlocked, q.isShared = !w.isGranted || !w.locks[index].IsShared, true
 			}
 		}
 	}
-	clear(claims)
 	s.waiters = slices.DeleteFunc(s.waiters, func(r *request) bool { return r.wait == nil })
 }
 
-func isExclusive(lock transaction.Lock) bool { return !lock.IsShared }
-
-func (s *Shard) getClaim(key []byte) claim {
-	c, isKnown := s.participant.claims[string(key)]
-	if held := s.table.FindLocks(key); !isKnown && held != nil {
-		c.hasHolder = slices.ContainsFunc(held.Holders, func(intent *transaction.Intent) bool { return !s.endingIntents[intent.Attempt] })
-		c.hasExclusiveHolder = c.hasHolder && !held.IsShared
+// checkConflicts reports whether a holder or an older waiter blocks w, and whether w waits for the holders of a stalled key.
+func (s *Shard) checkConflicts(w *wait, now env.Instant) (isBlocked, isStalled bool) {
+	for index, q := range w.queues {
+		lock := &w.locks[index]
+		if q.claimPass != s.passCount {
+			s.updateClaim(q, lock.Key, now)
+		}
+		isUncertain := w.isUncertain && (!q.isStalled || now < w.recheckAt)
+		awaitsHolder := q.hasExclusiveHolder || q.hasHolder && (!lock.IsShared || isUncertain)
+		isBlocked = isBlocked || awaitsHolder || q.isBlocked || q.isShared && !lock.IsShared
+		isStalled = isStalled || awaitsHolder && q.isStalled
 	}
-	return c
+	return isBlocked, isStalled
 }
 
-func (w *wait) isBlockedBy(c claim, lock *transaction.Lock) bool {
-	if !lock.IsShared {
-		return c.isBlocked || c.isShared || c.hasHolder
+func (s *Shard) grantWaiter(r *request, now env.Instant) {
+	w := r.wait
+	w.isGranted = true
+	s.queueRequest(r)
+	staysQueued := false // Otherwise a stream of additions would keep passing through the queue.
+	for index := 0; index < len(w.queues) && r.write == nil; index++ {
+		q, isShared := w.queues[index], w.locks[index].IsShared
+		if staysQueued = staysQueued || !isShared || w.isUncertain && q.isStalled; !isShared {
+			q.observeTurn(now)
+		}
 	}
-	return c.isBlocked || c.hasExclusiveHolder || c.hasHolder && w.isUncertain
+	if !staysQueued {
+		s.removeWaiter(r)
+	}
 }
 
-func (s *Shard) expireWrites() {
+// canReportWaits reports whether all coordinators know txmessage.KindWait and command.CodeKeyOverloaded.
+func (s *Shard) canReportWaits() bool { return s.participant.host.GetClusterVersion() >= version.V6 }
+
+// reportWait tells the coordinator of the waiting prepare r that its call is no load.
+func (s *Shard) reportWait(r *request) {
+	if r.wait.isReported = true; s.canReportWaits() {
+		s.sendMessage(r.requester, &txmessage.Message{
+			Kind: txmessage.KindWait, Shard: s.id, Step: transaction.Step{Kind: transaction.StepPrepare, Attempt: r.step.Attempt},
+		})
+	}
+}
+
+// checkWaiters ends the writes whose deadline has passed, and reports the prepares that have waited for abortDelay.
+func (s *Shard) checkWaiters(now env.Instant) {
 	for _, r := range s.waiters {
-		if r.wait != nil && r.write != nil && r.write.CheckExpiry() {
+		switch w := r.wait; {
+		case w == nil:
+		case r.write != nil && r.write.CheckExpiry():
 			s.removeWaiter(r)
+		case r.write == nil && !w.isReported && !w.isGranted && now.Sub(w.startedAt) >= abortDelay:
+			s.reportWait(r)
 		}
 	}
 }

@@ -37,3 +37,20 @@ func TestBlockedRequestsDoNotFillLimit(t *testing.T) {
 	require.Equal(t, 300_000, m.completedCount)
 	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10))
 }
+
+func TestSuspendedRequestsCountOnlyForHardLimits(t *testing.T) {
+	var m queueModel
+	m.runFor(15*time.Second, 10, func() int {
+		m.limiter.AcceptRequest(1)
+		m.limiter.SuspendRequest(1)
+		return 1
+	})
+	require.Zero(t, m.refusedCount)
+	m.runFor(30*time.Second, 10, func() int { return 30 })
+	require.InDelta(t, targetQueueDelay, m.lastLatency, float64(targetQueueDelay/10), "the excess is not shed")
+
+	var full Limiter
+	full.AcceptRequest(maxAcceptedSize)
+	full.SuspendRequest(maxAcceptedSize)
+	require.True(t, full.ShouldRefuse(0))
+}

@@ -7,7 +7,8 @@
 // ms. It refuses the excess on arrival, outside its loop, and the Go client then does so locally. A queue that grows
 // because the link is down does not trigger this; those writes succeed after the mode switch. Nor does its growth in the
 // next 3 s, unless the node lacks CPU. The writes of a blocked shard without a usable secondary voter do not count. The
-// hard limits are 524,288 requests and 512 MiB of accepted writes per node.
+// hard limits are 524,288 requests and 512 MiB of accepted writes per node. A request that waits for a lock counts only for
+// those, and package txparticipant bounds the waiters of each key.
 //
 // Before it refuses any, a node runs only the writes of 250 ms at once, and at least 1,024, so that its loop iterations
 // stay short. Up to 262,144 more, with 256 MiB, wait in front of the loop, and are refused after half of max_write_stall.

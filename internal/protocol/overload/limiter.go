@@ -68,7 +68,10 @@ type Limiter struct {
 	// acceptedCount and acceptedSize cover the requests that are accepted and not yet released.
 	acceptedCount int
 	acceptedSize  int
-	// blockedCount of them wait for a failed replica, so they are no load. Each window takes it from observedBlockedCount.
+	// suspendedCount and suspendedSize cover the further requests that wait for a lock. Only the hard limits count them.
+	// previousSuspendedCount is the former at windowStart.
+	suspendedCount, suspendedSize, previousSuspendedCount int
+	// blockedCount of the accepted requests wait for a failed replica, so they are no load. Each window takes it from observedBlockedCount.
 	blockedCount, observedBlockedCount int
 	// waitingCount is that of the latest Backlog. "The queue" below means those requests and the accepted ones that are not blocked.
 	waitingCount int
@@ -122,7 +125,8 @@ func (l *Limiter) ShouldRefuse(now env.Instant) bool {
 // ShouldRefuse changes nothing when it returns false.
 func (l *Limiter) HasRoomAfter(count, size int) bool {
 	count, size = l.acceptedCount+count, l.acceptedSize+size
-	return (l.limit == 0 || count-l.blockedCount < l.limit) && count < maxAcceptedCount && size < maxAcceptedSize
+	return (l.limit == 0 || count-l.blockedCount < l.limit) &&
+		count+l.suspendedCount < maxAcceptedCount && size+l.suspendedSize < maxAcceptedSize
 }
 
 // GetAllowance returns the current limits for the queue in front of the Limiter.
@@ -201,6 +205,18 @@ func (l *Limiter) ReleaseRequest(size int) {
 	}
 }
 
+// SuspendRequest says that an accepted request waits for a lock, and so is no load. ResumeRequest must precede its end.
+func (l *Limiter) SuspendRequest(size int) {
+	l.ReleaseRequest(size)
+	l.suspendedCount, l.suspendedSize = l.suspendedCount+1, l.suspendedSize+size
+}
+
+// ResumeRequest is the inverse of SuspendRequest.
+func (l *Limiter) ResumeRequest(size int) {
+	l.AcceptRequest(size)
+	l.suspendedCount, l.suspendedSize = l.suspendedCount-1, l.suspendedSize-size
+}
+
 // CompleteRequest ends a request that succeeded after latency.
 func (l *Limiter) CompleteRequest(size int, latency time.Duration) {
 	l.ReleaseRequest(size)
@@ -222,6 +238,8 @@ func (l *Limiter) UpdateLimit(now env.Instant, isFailingOver, isStarved bool) {
 	} else {
 		l.setBlockedCount(l.observedBlockedCount)
 	}
+	l.lowestCount += max(l.previousSuspendedCount-l.suspendedCount, 0) // Their return to the queue is no growth.
+	l.previousSuspendedCount = l.suspendedCount
 	queueLength := l.GetQueueLength() - l.blockedCount
 	l.concurrency.updateSize(now, l.throughput, l.acceptedCount, isFailingOver)
 	l.concurrency.updateBlockedCount(now, l.acceptedCount, l.completedCount, isFailingOver)
@@ -290,6 +308,9 @@ func (l *Limiter) IsShedding() bool { return l.limit != 0 }
 
 // GetAcceptedCount returns the number of requests that are accepted and not yet released.
 func (l *Limiter) GetAcceptedCount() int { return l.acceptedCount }
+
+// GetSuspendedCount returns the number of further requests, which wait for a lock.
+func (l *Limiter) GetSuspendedCount() int { return l.suspendedCount }
 
 // GetThroughput returns the smoothed number of completions per second.
 func (l *Limiter) GetThroughput() float64 { return l.throughput }

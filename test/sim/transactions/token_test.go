@@ -55,7 +55,7 @@ func TestRecoveredParticipantRefusesOutdatedToken(t *testing.T) {
 		f.RunFor(5 * time.Second)
 		request := f.makeConditionalTransfer()
 		f.startCall(request)
-		f.waitForIntents(f.home, 1)
+		f.WaitUntil("the blocked attempt", time.Second, func() bool { return f.getCounters(f.home).BlockedCallCount == 1 })
 		_, err := shardrecovery.RecoverShards(f.NewCoordinator(nil), f.MakeRecoverOptions(deadNodes...))
 		require.NoError(t, err)
 		require.Equal(t, command.StatusRecoveryTokenChanged, f.retryRequest(request).Result.Status)

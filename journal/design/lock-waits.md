@@ -1,0 +1,37 @@
+# Requests that wait for a lock
+
+## Problem
+
+A node's limiter [counted waiters as load](../bugs/lock-waits-shed-unrelated-requests.md), and a waiter [blocked requests that did not need its holder](../bugs/waiting-write-blocks-additions.md).
+The limiter was also the only thing that kept the queue of a hot key short.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by reasoning.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Accounting | A waiter leaves the limiter, and counts only for its hard limits | A count of blocked requests in each tick, as for outages. They would still fill both windows and mark the node as saturated |
+| A wait in another shard | That shard sends one message after 20 ms | The answer to a poll, which the coordinator omits while other replies arrive |
+| The excess of a hot key | Refused once its predicted wait exceeds half of `max_write_stall` | No bound, or a fixed count. The oldest waiter goes first, so each grant would go to a call that is about to expire |
+| The code of that refusal | `overloaded` that names the node itself as the leader, for which the Go client does not throttle | A new code, which earlier clients take for an unknown outcome |
+| When waiters stop blocking | No holder of the key has ended for a timeout that doubles | The age of the oldest holder, which starves every exclusive request on a link whose commits exceed it. A timeout for each waiter, which the next waiter would start again |
+
+The state of a key is one `keyQueue`, to which its waiters point. A pass over the waiters therefore looks each key up once, instead of three times for each waiter.
+
+## Results
+
+Real processes on a busy machine, one run each.
+
+| Case | dc4230ee | Now |
+|---|---|---|
+| Unrelated puts beside 1,000 transactions/s on one key | 4,299 to 4,350 of 6,000 refused | None refused. Of the transactions, 1,856 succeeded, 10,144 were refused and none timed out |
+| Unrelated gets beside 500 waiting gets/s | 1,564 of 2,400 refused | None refused |
+| Transfers in 20 s beside a waiting write | 17 to 19 | 10,308, the slowest in 0.18 s |
+| Settlements beside a blocked one | Timeout | 0.02 s |
+
+## Limits
+
+- Before `upgrade finalize`, a shard reports no wait, so a waiting multi-tag call still counts as load.
+- Requests that arrive together, before any of them has met the lock, are all in the log and cannot be refused. Only their deadline and the hard limits bound them.
+- A key's first waiter delays its additions for 100 ms after the last holder that ends.
