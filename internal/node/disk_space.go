@@ -2,8 +2,10 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/alarm"
+	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
@@ -15,11 +17,11 @@ func (n *Node) checkDiskSpace() {
 	if n.options.GetDiskUsage != nil {
 		usage = n.options.GetDiskUsage()
 	}
-	previous, reservedSize := n.partition.GetStorageHealth(), n.partition.GetReservedSize()
-	lacksJobSpace := reservedSize > 0 && n.agent.GetEffectiveLevel(usage.ProjectLevel(reservedSize)) == space.LevelFull
+	previous, reservedSize := n.partition.GetStorageHealth(), n.partition.GetJobReservation().ComputeSize()
+	jobShortage := n.computeJobShortage(usage, reservedSize)
 	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
-	shortage := n.partition.SetDiskUsage(usage, lacksJobSpace)
-	if lacksJobSpace && !previous.LacksJobSpace {
+	shortage := n.partition.SetDiskUsage(usage, jobShortage)
+	if jobShortage.LacksJobSpace && (!previous.LacksJobSpace || !slices.Equal(jobShortage.RefusedJobs, previous.RefusedJobs)) {
 		n.logger.Warn("the staged jobs exceed the disk space", "reserved_bytes", reservedSize, "free_bytes", usage.FreeSize)
 		n.sendHeartbeats()
 	}
@@ -33,6 +35,19 @@ func (n *Node) checkDiskSpace() {
 	} else {
 		n.alarms.Clear(alarm.KindCatchUpBlocked)
 	}
+}
+
+func (n *Node) computeJobShortage(usage space.Usage, reservedSize int64) diskhealth.JobShortage {
+	hasSpaceFor := func(size int64) bool { return n.agent.GetEffectiveLevel(usage.ProjectLevel(size)) != space.LevelFull }
+	if reservedSize == 0 || hasSpaceFor(reservedSize) {
+		return diskhealth.JobShortage{}
+	}
+	refused := n.partition.GetJobReservation().ListExcessJobs(hasSpaceFor)
+	if len(refused) > diskhealth.MaxRefusedJobCount {
+		refused = nil
+	}
+	slices.Sort(refused)
+	return diskhealth.JobShortage{LacksJobSpace: true, RefusedJobs: refused}
 }
 
 func (n *Node) announceSpaceLevel(usage space.Usage) {

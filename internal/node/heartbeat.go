@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -33,7 +34,7 @@ type heartbeatState struct {
 	remoteStateID base.StateID
 }
 
-// lacksJobSpaceFlag shares a byte with the space.Level, from version.V6 on.
+// lacksJobSpaceFlag shares a byte with the space.Level, from version.V6 on. The refused jobs then follow that byte.
 const lacksJobSpaceFlag = 0x80
 
 // heartbeat is the payload of a wire.KindHeartbeat frame.
@@ -47,11 +48,15 @@ type heartbeat struct {
 
 func (h *heartbeat) encode() []byte {
 	buffer := liveness.AppendHeartbeat(make([]byte, 0, 96), &h.Heartbeat)
-	level := byte(h.storage.SpaceLevel)
-	if h.storage.LacksJobSpace {
-		level |= lacksJobSpaceFlag
+	if level := byte(h.storage.SpaceLevel); h.storage.LacksJobSpace {
+		buffer = codec.AppendUvarint(append(buffer, level|lacksJobSpaceFlag), len(h.storage.RefusedJobs))
+		for _, id := range h.storage.RefusedJobs {
+			buffer = codec.AppendUint64(buffer, id)
+		}
+	} else {
+		buffer = append(buffer, level)
 	}
-	buffer = codec.AppendUvarint(append(buffer, level), len(h.storage.DamagedShards))
+	buffer = codec.AppendUvarint(buffer, len(h.storage.DamagedShards))
 	for _, shard := range h.storage.DamagedShards {
 		buffer = codec.AppendUvarint(buffer, shard)
 	}
@@ -69,6 +74,11 @@ func decodeHeartbeat(payload []byte) (heartbeat, error) {
 	h := heartbeat{Heartbeat: liveness.ReadHeartbeat(&reader)}
 	level := reader.ReadUint8()
 	h.storage.SpaceLevel, h.storage.LacksJobSpace = space.Level(level&^lacksJobSpaceFlag), level&lacksJobSpaceFlag != 0
+	if h.storage.LacksJobSpace {
+		for range reader.ReadBounded(diskhealth.MaxRefusedJobCount) {
+			h.storage.RefusedJobs = append(h.storage.RefusedJobs, command.JobID(reader.ReadUint64()))
+		}
+	}
 	for range reader.ReadCount() {
 		h.storage.DamagedShards = append(h.storage.DamagedShards, base.ShardID(reader.ReadUvarint()))
 	}

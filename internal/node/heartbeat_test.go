@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
 	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -19,6 +20,8 @@ func FuzzDecodeHeartbeat(f *testing.F) {
 	}
 	f.Add(seed.encode())
 	seed.topologyVersion, seed.retiringStores = 7, []base.StoreID{base.MakeStoreID(3, 1)}
+	f.Add(seed.encode())
+	seed.storage.JobShortage = diskhealth.JobShortage{LacksJobSpace: true, RefusedJobs: []command.JobID{8, 9}}
 	f.Add(seed.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected, err := decodeHeartbeat(data)

@@ -6,4 +6,4 @@
 - **Fix.** Replicas count the items of each staged part. The reservation sets only `Report.LacksJobSpace`, which refuses only job commands ([design](../design/job-space.md)).
 - **Test.** `TestJobWithoutSpaceForItsRecordsIsRefused` and `TestJobReservesSpaceOnlyForItsItems`.
 - **Cost.** One bit of the heartbeat from cluster version 6 on, and one more decoding of each part. Puts can take the space of a decided job, which then waits for space.
-  A node has one sum for all jobs, so a job that does not fit also refuses other jobs until it is aborted (`TestKnownIssueJobWithoutSpaceRefusesOtherJobs`).
+  One sum for all jobs then [refused other jobs too](job-without-space-refuses-other-jobs.md).

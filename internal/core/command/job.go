@@ -187,6 +187,16 @@ func GetJobOperation(data []byte) JobOperation {
 	return JobOperation(data[1])
 }
 
+// ParseJobID returns the ID of an encoded JobCommand, without decoding the rest.
+func ParseJobID(data []byte) (_ JobID, isJobCommand bool) {
+	const idOffset = 3 // The format, the operation and HasExpiry precede it.
+	if _, data = cutStamp(data); len(data) < idOffset || data[0] != jobFormat {
+		return 0, false
+	}
+	reader := codec.MakeReader(data[idOffset:])
+	return JobID(reader.ReadUint64()), true
+}
+
 // MayLock reports whether a command with o can lock a shard.
 func (o JobOperation) MayLock() bool { return o == JobCommit || o == JobPrepare }
 

@@ -66,9 +66,9 @@ type Installer struct {
 	budget space.InstallBudget
 	// waiting are the replicas with an entry that lacks space, in the order of their arrival.
 	waiting []Replica
-	// visitUntil is zero until the first tick. reservedSize is the result of the last visit.
-	visitUntil   env.Instant
-	reservedSize int64
+	// visitUntil is zero until the first tick. reservation is the result of the last visit.
+	visitUntil  env.Instant
+	reservation Reservation
 	// measureAt is zero without a flush, and env.Never during one. The usage includes flushedSize from then on.
 	measureAt   env.Instant
 	flushedSize int64
@@ -77,8 +77,8 @@ type Installer struct {
 // ObserveJobEntry must follow the commit of each job command.
 func (i *Installer) ObserveJobEntry(now env.Instant) { i.visitUntil = now.Add(visitDuration) }
 
-// GetReservedSize returns the sum of staging.Table.EstimateGrowth at the last tick.
-func (i *Installer) GetReservedSize() int64 { return i.reservedSize }
+// GetReservation returns that of the last tick. The caller must not change it.
+func (i *Installer) GetReservation() *Reservation { return &i.reservation }
 
 // AdmitEntries reports whether it has admitted all committed entries of r. Otherwise later ticks do, as the space allows.
 func (i *Installer) AdmitEntries(r Replica) bool {
@@ -128,12 +128,12 @@ func (i *Installer) RunTick(now env.Instant, usage space.Usage, host InstallHost
 	}
 }
 
-// visitReplicas updates reservedSize. With mayRelease it deletes installed parts if space is short, and reports whether it did.
+// visitReplicas updates reservation. With mayRelease it deletes installed parts if space is short, and reports whether it did.
 func (i *Installer) visitReplicas(now env.Instant, level space.Level, host InstallHost, mayRelease bool) (hasReleased bool) {
-	mayRelease, i.reservedSize = mayRelease && (level >= space.LevelLow || len(i.waiting) > 0), 0
+	mayRelease, i.reservation = mayRelease && (level >= space.LevelLow || len(i.waiting) > 0), Reservation{}
 	for r := range host.IterateReplicas {
 		jobs, state := r.GetJobs(), r.GetInstallState()
-		i.reservedSize += jobs.EstimateGrowth()
+		i.reservation.addJobs(jobs)
 		through := jobs.GetLastStepIndex()
 		if level < space.LevelFull { // Only an export of entries that another member lacks reads the parts.
 			through = min(through, r.GetRetainIndex())
@@ -143,7 +143,7 @@ func (i *Installer) visitReplicas(now env.Instant, level space.Level, host Insta
 			state.releasedIndex, hasReleased = through, true
 		}
 	}
-	if i.reservedSize > 0 || hasReleased {
+	if i.reservation.ComputeSize() > 0 || hasReleased {
 		i.ObserveJobEntry(now)
 	}
 	return hasReleased

@@ -6,19 +6,20 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/node/catchup"
 	"github.com/puvela/twinkv/internal/node/diskhealth"
+	"github.com/puvela/twinkv/internal/node/jobdriver"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
 // SetDiskUsage must be called at every tick. It also takes the peers' latest levels into account. It describes the
 // replicas that cannot catch up until the disk has more space.
-func (p *Partition) SetDiskUsage(usage space.Usage, lacksJobSpace bool) catchup.SpaceShortage {
+func (p *Partition) SetDiskUsage(usage space.Usage, jobShortage diskhealth.JobShortage) catchup.SpaceShortage {
 	var maxPeerLevel space.Level
 	for _, remote := range p.peers {
 		maxPeerLevel = max(maxPeerLevel, remote.Storage.SpaceLevel)
 	}
 	p.space.SetUsage(usage, maxPeerLevel)
-	p.lacksJobSpace = lacksJobSpace
+	p.jobShortage = jobShortage
 	p.installer.RunTick(p.now, usage, installHost{p})
 	storedSize := p.catchUp.TakeStoredSize()
 	p.catchUp.SetSpaceLimit(p.space.ComputeCatchUpLimit(p.now, storedSize))
@@ -27,12 +28,12 @@ func (p *Partition) SetDiskUsage(usage space.Usage, lacksJobSpace bool) catchup.
 	return p.catchUp.GetSpaceShortage()
 }
 
-// GetReservedSize returns the disk space that the staged jobs will take in addition to their parts.
-func (p *Partition) GetReservedSize() int64 { return p.installer.GetReservedSize() }
+// GetJobReservation returns the disk space that the staged jobs will take in addition to their parts.
+func (p *Partition) GetJobReservation() *jobdriver.Reservation { return p.installer.GetReservation() }
 
 // GetStorageHealth returns the state of this node's disk. It is valid until the partition's next input.
 func (p *Partition) GetStorageHealth() diskhealth.Report {
-	return diskhealth.Report{SpaceLevel: p.space.GetUsage().Level, LacksJobSpace: p.lacksJobSpace, DamagedShards: p.repair.GetDamagedShards()}
+	return diskhealth.Report{SpaceLevel: p.space.GetUsage().Level, JobShortage: p.jobShortage, DamagedShards: p.repair.GetDamagedShards()}
 }
 
 // GetSpaceGuard returns the limits that follow from the last SetDiskUsage. The caller must not change them.
@@ -49,17 +50,17 @@ func (p *Partition) MeasureStorage() diskhealth.Measurements {
 // lacksSpaceFor reports whether an encoded command stores data, and would reach a member whose disk is full.
 func (r *replica) lacksSpaceFor(encoded []byte) bool {
 	guard, isJobCommand := &r.partition.space, command.GetJobOperation(encoded) != 0
-	isFull := func(member raft.Member) bool { return r.isMemberFull(member, isJobCommand) }
+	isFull := func(member raft.Member) bool { return r.isMemberFull(member, encoded) }
 	return (isJobCommand || guard.IsAnyDiskFull()) && slices.ContainsFunc(r.getMembers(), isFull) && guard.NeedsSpace(encoded)
 }
 
-func (r *replica) isMemberFull(member raft.Member, isJobCommand bool) bool {
+func (r *replica) isMemberFull(member raft.Member, encoded []byte) bool {
 	p := r.partition
 	if member.ID.GetStore() == p.identity.Store {
-		return p.GetStorageHealth().GetLevel(isJobCommand) >= space.LevelFull
+		return p.GetStorageHealth().GetLevel(encoded) >= space.LevelFull
 	}
 	progress, _ := r.group.GetProgress(member.ID)
-	return r.IsReachable(member.ID) && diskhealth.IsMemberFull(p.findPeer(member.ID.GetNode()).Storage.GetLevel(isJobCommand), progress)
+	return r.IsReachable(member.ID) && diskhealth.IsMemberFull(p.findPeer(member.ID.GetNode()).Storage.GetLevel(encoded), progress)
 }
 
 // mayTrimLogOnlyMembers reports whether a log-only member is short of disk space, while two intact voters have the data.

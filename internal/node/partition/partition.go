@@ -94,8 +94,8 @@ type Partition struct {
 	keyExpiry     *keyexpiry.Driver
 	jobs          jobdriver.Driver
 	installer     jobdriver.Installer
-	lacksJobSpace bool
 	readWatchdog  diskhealth.ReadWatchdog
+	jobShortage   diskhealth.JobShortage
 	transactions  *transactionHost
 	verifications verification.Table
 	comparisons   *logcomparison.Tracker

@@ -14,21 +14,18 @@ const (
 	installAmplification = 4
 )
 
-// EstimateGrowth returns the disk space that the jobs of t will finally take in addition to that of their parts.
-func (t *Table) EstimateGrowth() (size int64) {
-	for job := range t.IterateActiveJobs {
-		overhead := int64(itemOverhead)
-		if job.HasExpiry {
-			overhead = expiringItemOverhead
-		}
-		// A part from before a restart or an image counts with the most items that it can have.
-		growth := job.growthSize + int64(job.PartCount-job.countedPartCount)*min(job.getMeanPartSize()/minItemSize, maxPartItemCount)*overhead
-		if job.Phase == PhaseInstalling {
-			growth -= growth / int64(job.PartCount) * int64(job.Cursor)
-		}
-		size += growth
+// EstimateGrowth returns the disk space that an active job will finally take in addition to that of its parts.
+func (j *Job) EstimateGrowth() int64 {
+	overhead := int64(itemOverhead)
+	if j.HasExpiry {
+		overhead = expiringItemOverhead
 	}
-	return size
+	// A part from before a restart or an image counts with the most items that it can have.
+	growth := j.growthSize + int64(j.PartCount-j.countedPartCount)*min(j.getMeanPartSize()/minItemSize, maxPartItemCount)*overhead
+	if j.Phase == PhaseInstalling {
+		growth -= growth / int64(j.PartCount) * int64(j.Cursor)
+	}
+	return growth
 }
 
 // countGrowth adds the items of an encoded part. It omits a malformed one, which the validation rejects.

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -158,22 +156,24 @@ func TestJobWithoutSpaceForItsRecordsIsRefused(t *testing.T) {
 	})
 }
 
-// A node has one reservation for all its jobs.
-func TestKnownIssueJobWithoutSpaceRefusesOtherJobs(t *testing.T) {
+func TestJobWithoutSpaceRefusesNoOtherJobs(t *testing.T) {
 	runSpaceTest(t, func(s *simtest.ReconciledShard) {
 		large := stageSmallItems(s, s.MakeKey("a"))
 		defer limitDisks(s, 5*testReserveSize/2, s.GetLayout(0)[3])()
-		beginSmallJob := func() command.Code {
-			begin := command.AppendJobCommand(nil, &command.JobCommand{
-				Operation: command.JobBegin, ID: large.ID + 1, Kind: command.JobRewind, Prefix: s.MakeKey("b"), Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
-			})
-			return simtest.RunAttempt(s.Cluster, &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: begin}})
+		send := func(c *command.JobCommand) command.Code {
+			return simtest.RunAttempt(s.Cluster, &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendJobCommand(nil, c)}})
 		}
-		code := beginSmallJob()
-		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: large.ID})
+		small := command.JobWriter{ID: large.ID + 1}
+		require.Equal(s.T, command.CodeOK, send(&command.JobCommand{
+			Operation: command.JobBegin, ID: small.ID, Kind: command.JobRewind, Prefix: s.MakeKey("b"), Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
+		}))
+		part := command.RewindPart{ComparedEpoch: s.CreateSnapshot(time.Minute).Epoch, Writes: []command.RewindWrite{{Write: command.Write{Key: s.MakeKey("b1")}}}}
+		require.Equal(s.T, command.CodeOK, send(small.MakeStage(command.AppendRewindPart(nil, &part), false)))
 		s.RunFor(time.Second)
-		require.Equal(s.T, command.CodeOK, beginSmallJob())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.CodeDiskFull, code) })
+		require.Equal(s.T, command.CodeDiskFull, send(large.MakeCommit()))
+		require.Equal(s.T, command.CodeOK, send(small.MakeCommit()))
+		waitForInstalledJob(s, small.ID, s.GetNodes()...)
+		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: large.ID})
 	})
 }
 
