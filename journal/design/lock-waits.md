@@ -18,6 +18,7 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | When waiters stop blocking | No holder of the key has ended for a timeout that doubles | The age of the oldest holder, which starves every exclusive request on a link whose commits exceed it. A timeout for each waiter, which the next waiter would start again |
 
 The state of a key is one `keyQueue`, to which its waiters point. A pass over the waiters therefore looks each key up once, instead of three times for each waiter.
+My first version counted a waiter for the bounds of all its keys. Those for a stalled key then made a free key refuse its own few transactions.
 
 ## Results
 

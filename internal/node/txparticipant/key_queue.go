@@ -29,10 +29,12 @@ type keyQueue struct {
 	key         string
 	waiterCount int
 	// exclusiveCount of them, with exclusiveSize bytes, have an exclusive lock. turnCount of those are prepares, which hold it
-	// one after the other. The remaining ones are writes, which all proceed at once.
+	// one after the other. The remaining ones are writes, which all proceed at once. Each pass of grantWaiters counts them again,
+	// without those that wait for another, stalled key.
 	exclusiveCount, exclusiveSize, turnCount int
 	hasExpiration                            bool
-	// turnDuration is the mean interval between two grants to such a prepare. The last one was at grantedAt.
+	// turnDuration is the mean interval between two grants to such a prepare. The last one was at grantedAt, which is zero if
+	// none has been waiting since.
 	turnDuration time.Duration
 	grantedAt    env.Instant
 
@@ -56,16 +58,13 @@ type claim struct {
 	isBlocked, isShared bool
 }
 
-// countWaiter adds (change=1) or removes (change=-1) r, which needs lock.
-func (q *keyQueue) countWaiter(r *request, lock *transaction.Lock, change int) {
-	if q.waiterCount += change; lock.IsShared {
+// countDemand adds r, which needs lock.
+func (q *keyQueue) countDemand(r *request, lock *transaction.Lock) {
+	if lock.IsShared {
 		return
 	}
-	q.exclusiveCount, q.exclusiveSize = q.exclusiveCount+change, q.exclusiveSize+change*r.wait.size
-	if r.write == nil {
-		q.turnCount += change
-	} else if r.wait.isExpiration {
-		q.hasExpiration = change > 0
+	if q.exclusiveCount, q.exclusiveSize = q.exclusiveCount+1, q.exclusiveSize+r.wait.size; r.write == nil {
+		q.turnCount++
 	}
 }
 
@@ -98,6 +97,7 @@ func (s *Shard) updateClaim(q *keyQueue, key []byte, now env.Instant) {
 	}
 	oldest := slices.IndexFunc(holders, func(intent *transaction.Intent) bool { return !s.endingIntents[intent.Attempt] })
 	q.claim, q.claimPass = claim{hasHolder: oldest >= 0, hasExclusiveHolder: oldest >= 0 && !held.IsShared}, s.passCount
+	q.exclusiveCount, q.exclusiveSize, q.turnCount = 0, 0, 0
 	switch {
 	case q.isStalled && (oldest < 0 || q.isPassing(holders[oldest])):
 		q.isStalled, q.progressAt, q.stallTimeout = false, now, 2*q.stallTimeout

@@ -83,12 +83,12 @@ func (s *Shard) requestAborts(now env.Instant) int {
 			continue
 		}
 		for index, q := range w.queues {
-			if isVisited[q] {
+			if w.isStalled && !q.isStalled || isVisited[q] {
 				continue
 			}
 			lock := &w.locks[index]
 			held := s.table.FindLocks(lock.Key)
-			if held == nil || held.IsShared && lock.IsShared && !w.isUncertain || w.isStalled && !q.isStalled {
+			if held == nil || held.IsShared && lock.IsShared && !w.isUncertain {
 				continue
 			}
 			isVisited[q] = true

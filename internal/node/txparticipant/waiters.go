@@ -176,8 +176,11 @@ func (s *Shard) addWaiter(r *request, w *wait) {
 			q = &keyQueue{key: string(w.locks[index].Key), progressAt: now, stallTimeout: initialStallTimeout}
 			s.waitedKeys[q.key] = q
 		}
-		w.queues[index] = q
-		q.countWaiter(r, &w.locks[index], 1)
+		if q.turnCount == 0 {
+			q.grantedAt = 0
+		}
+		w.queues[index], q.waiterCount, q.hasExpiration = q, q.waiterCount+1, q.hasExpiration || w.isExpiration
+		q.countDemand(r, &w.locks[index])
 	}
 	index := len(s.waiters)
 	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, w.age) > 0) {
@@ -193,8 +196,8 @@ func (s *Shard) addWaiter(r *request, w *wait) {
 }
 
 func (s *Shard) removeWaiter(r *request) {
-	for index, q := range r.wait.queues {
-		if q.countWaiter(r, &r.wait.locks[index], -1); q.waiterCount == 0 {
+	for _, q := range r.wait.queues {
+		if q.waiterCount, q.hasExpiration = q.waiterCount-1, q.hasExpiration && !r.wait.isExpiration; q.waiterCount == 0 {
 			delete(s.waitedKeys, q.key)
 		}
 	}
@@ -228,11 +231,14 @@ func (s *Shard) grantWaiters() {
 		if !isBlocked && !w.isGranted && w.retryAt <= now && !w.awaitsPredecessor() {
 			s.grantWaiter(r, now)
 		}
-		if r.write != nil && w.isGranted || w.isStalled && !w.isGranted { // A write takes no lock, and precedes the younger waiters in the log.
+		if r.write != nil && w.isGranted { // It takes no lock, and precedes the younger waiters in the log.
 			continue
 		}
 		for index, q := range w.queues {
-			if !q.isBlocked {
+			if r.wait != nil && (q.isStalled || !w.isStalled) {
+				q.countDemand(r, &w.locks[index])
+			}
+			if !q.isBlocked && (w.isGranted || !w.isStalled) {
 				q.isBlocked, q.isShared = !w.isGranted || !w.locks[index].IsShared, true
 			}
 		}

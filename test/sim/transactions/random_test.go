@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -59,7 +60,11 @@ func TestRandomStalledIntents(t *testing.T) {
 		c.Converge()
 		c.Counts["dropped transaction message"] += len(stalls.dropped)
 	}, func(seed uint64) sim.Options {
-		return sim.Options{Seed: seed, ShardCount: []int{wideShardCount, 3, 6}[seed%3]}
+		options := sim.Options{Seed: seed, ShardCount: []int{wideShardCount, 3, 6}[seed%3]}
+		if seed%4 == 0 { // No shard reports a wait.
+			options.Versions = version.Range{Min: version.V5, Max: version.V5}
+		}
+		return options
 	})
 }
 

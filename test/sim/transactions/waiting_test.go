@@ -118,3 +118,23 @@ func TestExclusiveRequestsOvertakeAdditionsOnSlowLink(t *testing.T) {
 		f.Network.GetExtraDelay = nil
 	})
 }
+
+// Each waiter also needs a free key, which other transactions use far below its capacity.
+func TestWaitersForUndecidedKeyFillNoQueueOfTheirOtherKeys(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		resolves := f.dropItems(func(i *item) bool {
+			return i.message != nil && i.message.Step.Kind == transaction.StepResolve && i.message.Step.Attempt.Home == f.third
+		})
+		f.requireApplied(f.startTransfer(f.third, f.other, 1))
+		free := command.Write{Key: f.GetKey(f.other, 2)}
+		for range 40 {
+			for range 10 {
+				f.startWrite(command.Write{Key: f.GetKey(f.other, 3)}, f.makeAddition(f.home, 0), f.makePut(f.other, 1), free)
+			}
+			f.RunFor(50 * time.Millisecond)
+			f.requireApplied(f.startWrite(f.makeAddition(f.home, 0), free))
+		}
+		resolves.release()
+		f.RunFor(10 * time.Second)
+	})
+}
