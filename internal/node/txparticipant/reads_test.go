@@ -60,6 +60,7 @@ func (s *testShard) makeResult(table *transaction.Table, step *transaction.Step)
 		var err error
 		result.Added, err = transaction.NewIntent(step.Attempt, &step.Prepare)
 		require.NoError(s.t, err)
+		result.Added.Position.Index = base.LogIndex(step.Prepare.Priority)
 	case transaction.StepResolve:
 		result.Status, result.Removed = transaction.StatusDone, table.FindIntent(step.Attempt)
 	}
