@@ -88,7 +88,7 @@ func TestWaitingWritesOfOneKeyAreBounded(t *testing.T) {
 	})
 }
 
-// An intent lasts longer than the first timeout of a waiter. The transfers arrive in bursts, between which no intent ends.
+// An intent lasts longer than the first timeout of a waiter. The key is never without one.
 func TestExclusiveRequestsOvertakeAdditionsOnSlowLink(t *testing.T) {
 	runSchedule(t, func(f *fixture) {
 		put := f.makePut(f.other, streamBalance)
@@ -101,9 +101,9 @@ func TestExclusiveRequestsOvertakeAdditionsOnSlowLink(t *testing.T) {
 			return 0
 		}
 		runTransfers := func(duration time.Duration) {
-			for range duration / (150 * time.Millisecond) {
+			for range duration / (10 * time.Millisecond) {
 				f.startTransfer(f.home, f.other, 0)
-				f.RunFor(150 * time.Millisecond)
+				f.RunFor(10 * time.Millisecond)
 			}
 		}
 		runTransfers(4 * time.Second)
