@@ -31,6 +31,8 @@ Real processes on a busy machine, one run each.
 | Transfers in 20 s beside a waiting write | 17 to 19 | 10,308, the slowest in 0.18 s |
 | Settlements beside a blocked one | Timeout | 0.02 s |
 
+60,000 transfers in 10 s took the four nodes 16.3, 17.0 and 16.8 s of CPU time before, and 16.3, 16.4 and 16.6 s with the change, in alternating runs.
+
 ## Limits
 
 - Before `upgrade finalize`, a shard reports no wait, so a waiting multi-tag call still counts as load.
