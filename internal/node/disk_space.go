@@ -17,7 +17,7 @@ func (n *Node) checkDiskSpace() {
 	if n.options.GetDiskUsage != nil {
 		usage = n.options.GetDiskUsage()
 	}
-	previous, reservedSize := n.partition.GetStorageHealth(), n.partition.GetJobReservation().ComputeSize()
+	previous, reservedSize := n.partition.GetStorageHealth(), n.partition.GetJobReservation().GetSize()
 	jobShortage := n.computeJobShortage(usage, reservedSize)
 	usage.Level = n.agent.GetEffectiveLevel(usage.Level)
 	shortage := n.partition.SetDiskUsage(usage, jobShortage)

@@ -143,7 +143,7 @@ func (i *Installer) visitReplicas(now env.Instant, level space.Level, host Insta
 			state.releasedIndex, hasReleased = through, true
 		}
 	}
-	if i.reservation.ComputeSize() > 0 || hasReleased {
+	if i.reservation.GetSize() > 0 || hasReleased {
 		i.ObserveJobEntry(now)
 	}
 	return hasReleased

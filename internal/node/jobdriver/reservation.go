@@ -11,6 +11,7 @@ import (
 
 // Reservation is the disk space that the jobs of a node will finally take in addition to their parts.
 type Reservation struct {
+	size int64
 	// startedSize is that of the jobs that no refusal can stop. A restore or a revert has one ID in all its shards.
 	startedSize int64
 	stagedSizes map[command.JobID]int64
@@ -18,7 +19,8 @@ type Reservation struct {
 
 func (r *Reservation) addJobs(jobs *staging.Table) {
 	for job := range jobs.IterateActiveJobs {
-		switch size := job.EstimateGrowth(); {
+		size := job.EstimateGrowth()
+		switch r.size += size; {
 		case job.Phase != staging.PhaseStaging:
 			r.startedSize += size
 		case size > 0:
@@ -30,14 +32,8 @@ func (r *Reservation) addJobs(jobs *staging.Table) {
 	}
 }
 
-// ComputeSize returns the sum of all jobs.
-func (r *Reservation) ComputeSize() int64 {
-	size := r.startedSize
-	for _, stagedSize := range r.stagedSizes {
-		size += stagedSize
-	}
-	return size
-}
+// GetSize returns the sum of all jobs.
+func (r *Reservation) GetSize() int64 { return r.size }
 
 // ListExcessJobs returns the largest staged jobs without which the others fit. It returns nil if those that have started do not.
 func (r *Reservation) ListExcessJobs(hasSpaceFor func(size int64) bool) []command.JobID {
