@@ -103,6 +103,14 @@ func (j *joiner) addPart(shard base.ShardID, record *feed.Record, change Change)
 	}
 }
 
+// countMissingParts returns the part count of attempt, which is zero until its home has arrived, minus the parts that have.
+func (j *joiner) countMissingParts(attempt transaction.AttemptID) int {
+	if held := j.incomplete[attempt]; held != nil {
+		return held.partCount - len(held.parts)
+	}
+	return 0
+}
+
 func (j *joiner) holdChange(change Change) *heldChange {
 	held := &heldChange{Change: change, blockerCount: 1}
 	held.element = j.held.PushBack(held)

@@ -140,6 +140,8 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 		"one large value in many shards": {2000, 40, 64, 1, 16 << 10},
 		"large values in two shards":     {200, 100, 2, 10, 16 << 10},
 		"small values in two shards":     {4, 100, 2, 200, 500},
+		"small values in many shards":    {2000, 200, 2, 200, 300},
+		"medium values in many shards":   {2000, 30, 40, 80, 600},
 		"small values in one shard":      {200, 200, 1, 200, 500},
 		"one large value in one shard":   {200, 400, 1, 1, 100 << 10},
 	} {
@@ -155,6 +157,7 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 				}
 				c.checkLargeTransactions(c.readAll(Options{Memory: budget.OpenShare(), RetryTimeout: time.Second}, func(reader *Reader, _ []Event) {
 					require.False(t, budget.IsOverdrawn())
+					if w := reader.window; w != nil {
 					require.True(t, reader.window == nil || reader.memory.chargedSize >= reader.window.getRetainedSize())
 				}))
 				require.True(t, budget.TryAcquire(memorySize))

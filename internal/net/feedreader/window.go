@@ -13,8 +13,6 @@ import (
 const (
 	maxRequestCountPerNode = 4
 	minShardSizeLimit      = 512
-	// An open record above its shard's share of the buffer, and above minUrgentSize, is completed before other shards continue.
-	minUrgentSize = 2 << 10
 	// Each pass with a multiple of fullPassPeriod as its number asks all nodes, because a layout changes before its new nodes
 	// have copied the shard.
 	fullPassPeriod = 4
@@ -29,7 +27,8 @@ const (
 //     that wait for others. So while the joiner exceeds the buffer, only the shards with few held parts continue.
 //   - Each page has at least one write. Beyond the buffer, a value that exceeds the limit of its page is therefore dropped,
 //     and read again once its transaction is next.
-//   - A page can end within a record. The rest of a large one is urgent, or every shard would have one in memory.
+//   - A page can end within a record. The rest of a large one is urgent, or every shard would have one in memory. Beyond
+//     the buffer, a large part waits until the other parts of its transaction have begun too.
 type windowReader struct {
 	caller     *caller
 	memory     *memoryAccount
@@ -41,6 +40,8 @@ type windowReader struct {
 	// nodes are indexed by their ID.
 	nodes                         []nodeQueue
 	requestCount, unfinishedCount int
+	// roundSize is the number of shards that have continued when all others were last parked.
+	roundSize int
 	// openSize sums shardState.openSize, urgentSize that of the shards with an urgent read, and counterSize feed.ShardReader.CounterSize.
 	openSize, urgentSize, counterSize int
 	// parked wait for the other shards, and delayed for retryAt.
@@ -96,7 +97,8 @@ type nodeQueue struct {
 func newWindowReader(caller *caller, memory *memoryAccount, request feed.ReadRequest, bufferSize int) *windowReader {
 	shardCount := len(caller.router.GetTopology().Layouts)
 	w := &windowReader{
-		caller: caller, memory: memory, request: request, bufferSize: bufferSize, shards: make([]shardState, shardCount), unfinishedCount: shardCount,
+		caller: caller, memory: memory, request: request, bufferSize: bufferSize, shards: make([]shardState, shardCount),
+		unfinishedCount: shardCount, roundSize: shardCount,
 	}
 	w.joiner = newJoiner(shardCount, w.addChange)
 	for shard := range base.ShardID(shardCount) {
@@ -201,14 +203,6 @@ func (w *windowReader) sendRequests() {
 	}
 }
 
-// resumeParkedShards resumes those within their share of the buffer, or else those that hold least.
-func (w *windowReader) resumeParkedShards() {
-	heldSizes := w.joiner.heldSizes
-	leastHolder := slices.MinFunc(w.parked, func(a, b *shardRead) int { return heldSizes[a.shard] - heldSizes[b.shard] })
-	limit := max(w.bufferSize/len(w.parked), 2*heldSizes[leastHolder.shard])
-	w.parked = slices.DeleteFunc(w.parked, func(read *shardRead) bool { return heldSizes[read.shard] <= limit && w.enqueueRead(read) })
-}
-
 // takeUrgentReads returns the next ones that have similar limits, and the lowest of those.
 func (q *nodeQueue) takeUrgentReads() (reads []*shardRead, limit int) {
 	firstLimit := q.urgent[len(q.urgent)-1].urgentLimit
@@ -246,16 +240,6 @@ func (w *windowReader) sendRequest(node base.NodeID) {
 		w.nodes[node].requestCount, w.requestCount = w.nodes[node].requestCount-1, w.requestCount-1
 		return w.handleResult(node, reads, sizeLimit, answer)
 	})
-}
-
-// computeShardSizeLimit divides the buffer among the active shards. Each further page of a shard costs a seek, so the limit is
-// loose while the joiner holds little.
-func (w *windowReader) computeShardSizeLimit() int {
-	share := w.bufferSize / (w.unfinishedCount - len(w.parked))
-	if w.joiner.heldSize < w.bufferSize/2 {
-		return min(max(4*share, minShardSizeLimit), feed.MaxPageSize)
-	}
-	return min(max(share/4, minShardSizeLimit), feed.MaxPageSize) // A held write takes several times its encoded size.
 }
 
 func (w *windowReader) handleResult(node base.NodeID, reads []*shardRead, sizeLimit int, answer result) (err error) {
@@ -323,27 +307,12 @@ func (w *windowReader) addPage(read *shardRead, node base.NodeID, page *feed.Sha
 	if err := w.addRecords(state, page, sizeLimit, stateID); err != nil {
 		return err
 	}
-	isLarge := state.openSize > max(w.bufferSize/w.unfinishedCount, minUrgentSize)
-	switch {
-	case state.reader.IsComplete:
+	if state.reader.IsComplete {
 		w.unfinishedCount--
-	case w.joiner.heldSize > w.bufferSize && (!isLarge || w.joiner.heldSizes[read.shard] > previousHeldSize):
-		w.parked = append(w.parked, read)
-	case isLarge:
-		read.urgentLimit, w.urgentSize = w.computeUrgentLimit(state), w.urgentSize+state.openSize
-		fallthrough
-	default:
-		w.enqueueAtNode(read, node)
+	} else {
+		w.continueShard(state, node, w.joiner.heldSizes[read.shard] > previousHeldSize)
 	}
 	return nil
-}
-
-// computeUrgentLimit reads little beyond the open record of state if the joiner might hold that.
-func (w *windowReader) computeUrgentLimit(state *shardState) int {
-	if state.reader.Records[0].IsPart() || w.joiner.heldSizes[state.read.shard] > 0 {
-		return min(max(w.computeShardSizeLimit(), state.openSize/2), feed.MaxPageSize)
-	}
-	return feed.MaxPageSize
 }
 
 // addRecords passes the complete records of page to the joiner.
@@ -392,7 +361,7 @@ func (w *windowReader) omitLastValue(reader *feed.ShardReader, start feed.ShardP
 		return
 	}
 	record := &reader.Records[len(reader.Records)-1]
-	isFull := w.joiner.heldSize > w.bufferSize || record.IsPart() && w.joiner.heldSize+w.openSize > w.bufferSize
+	isFull := w.joiner.heldSize > w.bufferSize || record.IsPart() && w.isFull()
 	if !isFull || len(record.Writes) == 0 {
 		return
 	}

@@ -23,6 +23,8 @@ type drill struct {
 	*simtest.ReconciledShard
 	workload      *workload
 	isPartialKept bool
+	// hasLargeValues gives the consumers a buffer of a few values.
+	hasLargeValues bool
 }
 
 func (d *drill) runWorkload(maxDuration time.Duration) {
@@ -118,6 +120,12 @@ func (d *drill) applyExports(lostSite base.SiteID, removals sim.RemovalRecorder)
 func (d *drill) runSteps() {
 	consumers := startConsumers(d.Cluster, Options{MayBePartial: func() bool { return d.isPartialKept }}, "{account1}/", "{account")
 	d.workload = startWorkload(d.Cluster)
+	if d.hasLargeValues {
+		d.workload.maxNoteSize = 5000
+		for _, consumer := range consumers {
+			consumer.BufferSize = sim.DrawItem(d.Cluster, []int{1 << 10, 16 << 10}) // It applies from the next crash on.
+		}
+	}
 	steps := []func(){d.crashNodes, d.drainNode, d.cutLink, d.switchOver, d.loseSite, sim.DrawItem(d.Cluster, []func(){d.crashNodes, d.loseSite})}
 	for _, index := range d.Random.Perm(len(steps)) {
 		d.runWorkload(2 * time.Second)
@@ -137,5 +145,12 @@ func drawDrillOptions(seed uint64) sim.Options {
 func TestRandomDrillsKeepFeedExact(t *testing.T) {
 	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
 		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c)}).runSteps()
+	}, drawDrillOptions)
+}
+
+// The consumers drop values and read them again, at whichever replica then answers.
+func TestRandomDrillsKeepLargeValuesExactInSmallBuffer(t *testing.T) {
+	simtest.RunSeedsWithOptions(t, func(c *sim.Cluster) {
+		(&drill{ReconciledShard: simtest.NewReconciledShard(t, c), hasLargeValues: true}).runSteps()
 	}, drawDrillOptions)
 }

@@ -20,12 +20,12 @@ const (
 // workload sends transactions on few keys. Its bursts overlap snapshot rounds, so parts are written after their commit epoch.
 type workload struct {
 	*sim.Cluster
-	requestCount int
-	isStopped    bool
+	requestCount, maxNoteSize int
+	isStopped                 bool
 }
 
 func startWorkload(c *sim.Cluster) *workload {
-	w := &workload{Cluster: c}
+	w := &workload{Cluster: c, maxNoteSize: 300}
 	var scheduleBurst func()
 	scheduleBurst = func() {
 		if !w.isStopped {
@@ -87,7 +87,7 @@ func (w *workload) submitCommand(update command.Command) {
 func (w *workload) drawWrites(account int) []command.Write {
 	addition := command.Write{Key: makeKey(account, "balance"), Add: &command.Addition{Amount: w.Random.Int64N(100) - 45, Min: -200, Max: math.MaxInt64}}
 	increment := command.Write{Key: makeKey(account, "count"), Add: &command.Addition{Amount: 1, Max: math.MaxInt64}}
-	note := command.Write{Key: makeKey(account, fmt.Sprint("note", w.requestCount%50)), Value: fmt.Appendf(nil, "%*d", w.Random.IntN(300), w.requestCount)}
+	note := command.Write{Key: makeKey(account, fmt.Sprint("note", w.requestCount%50)), Value: fmt.Appendf(nil, "%*d", w.Random.IntN(w.maxNoteSize), w.requestCount)}
 	reset := command.Write{Key: addition.Key, Value: fmt.Append(nil, w.Random.IntN(100))}
 	hold := command.Write{Key: makeKey(account, "hold"), Value: note.Value, Expiry: command.Expiry{TTL: 1000 + w.Random.Int64N(2000)}}
 	return sim.DrawItem(w.Cluster, [][]command.Write{
