@@ -40,6 +40,8 @@ const (
 	maxWatchCount = maxCallCount / 2
 	// maxUnsentSize bounds the responses that one connection has not read.
 	maxUnsentSize = 64 << 20
+	// operatorOverdraftSize lets the administrative calls of an operator work while other callers have taken all buffer memory.
+	operatorOverdraftSize = 16 << 20
 	// batchResultSize is reserved for each result of a batch before it runs. It covers an acknowledgment or a usual error.
 	batchResultSize = 128
 	// slowCallDelay is the longest time from the headers of a call to the start of its supervision by superviseCall.
@@ -214,10 +216,10 @@ func (c *meteredConnection) computeUnsentCharge() int64 {
 }
 
 // checkOverdraft refuses the further calls of a connection that has not read the responses of overdrawResponse.
-func (c *meteredConnection) checkOverdraft() *client.Error {
+func (c *meteredConnection) checkOverdraft(allowedSize int64) *client.Error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if size := c.streams.total.unsentSize; size > maxUnsentSize || size > unreservedSize && c.memory.IsOverdrawn() {
+	if size := c.streams.total.unsentSize; size > maxUnsentSize || size > unreservedSize && c.memory.GetOverdraft() > allowedSize {
 		return newRefusal(client.CodeOverloaded, "the connection has unread responses of size=%d, and no buffer memory is free for it", size)
 	}
 	return nil
@@ -348,7 +350,7 @@ type refusalKey struct{}
 
 // refuseCall leaves a call of the KV service to wrapKVHandler or meterStreamCall, because the library sends no trailers with an error of admitCall.
 func refuseCall(ctx context.Context, info *tap.Info, refusal *client.Error) (context.Context, error) {
-	if strings.HasPrefix(info.FullMethodName, "/"+twinkvv1.KV_ServiceDesc.ServiceName+"/") {
+	if isKVMethod(info.FullMethodName) {
 		return context.WithValue(ctx, refusalKey{}, refusal), nil
 	}
 	return nil, convertToStatus(refusal)
@@ -385,6 +387,16 @@ func (c *meteredCall) finishReceiving(size int64) {
 	}
 }
 
+// mayOverdraw reports whether c may use operatorOverdraftSize.
+func (c *meteredCall) mayOverdraw(fullMethodName string) bool {
+	return !isKVMethod(fullMethodName) && security.GetGRPCCaller(c).CheckRole(security.RoleOperator) == nil &&
+		c.connection.memory.GetOverdraft() <= operatorOverdraftSize && c.connection.checkOverdraft(operatorOverdraftSize) == nil
+}
+
+func isKVMethod(fullMethodName string) bool {
+	return strings.HasPrefix(fullMethodName, "/"+twinkvv1.KV_ServiceDesc.ServiceName+"/")
+}
+
 func computeWireSize(request any) int64 {
 	return int64(messagePrefixSize + proto.Size(request.(proto.Message)))
 }
@@ -396,7 +408,7 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 	call := ctx.Value(meteredCallKey{}).(*meteredCall)
 	defer call.releaseCall()
 	call.finishReceiving(computeWireSize(request))
-	if refusal := call.connection.checkOverdraft(); refusal != nil {
+	if refusal := call.connection.checkOverdraft(0); refusal != nil && !call.mayOverdraw(info.FullMethod) {
 		return nil, convertCallError(ctx, refusal)
 	}
 	var reservedSize int64
@@ -432,7 +444,7 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 			}
 		}
 		size = int64(proto.Size(batch))
-	} else if role := getMethodRole(info.FullMethod); role == security.RoleMonitor || role == security.RoleRead {
+	} else if role := getMethodRole(info.FullMethod); (role == security.RoleMonitor || role == security.RoleRead) && !call.mayOverdraw(info.FullMethod) {
 		return nil, convertCallError(ctx, newMemoryRefusal(size))
 	}
 	call.connection.overdrawResponse(call.streamID, size-reservedSize)
@@ -478,6 +490,10 @@ func (s *meteredStream) SendMsg(response any) error {
 // awaitMemory charges the next response, which the library keeps also after the handler has returned.
 func (s *meteredStream) awaitMemory(size int64) error {
 	for deadline := time.Now().Add(transferTimeout); !s.call.connection.reserveResponse(s.call.streamID, size); time.Sleep(slowCallDelay) {
+		if s.call.mayOverdraw(s.method) {
+			s.call.connection.overdrawResponse(s.call.streamID, size)
+			return nil
+		}
 		if err := s.Context().Err(); err != nil {
 			return status.FromContextError(err).Err()
 		}

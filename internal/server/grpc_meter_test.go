@@ -108,7 +108,11 @@ func TestUnreadResponsesOfEveryMethodAreBounded(t *testing.T) {
 				}
 			}
 		}
-		require.InDelta(t, maxBufferMemory, unreadSize, 8<<20, method)
+		expectedSize := maxBufferMemory
+		if !isKVMethod(method) { // Without TLS, the caller is an operator.
+			expectedSize += operatorOverdraftSize
+		}
+		require.InDelta(t, expectedSize, unreadSize, 8<<20, method)
 		if role := getMethodRole(method); role == security.RoleWrite || role == security.RoleOperator {
 			require.Zero(t, discardedCount, "a call of method=%s was refused after its effect", method)
 		}

@@ -65,8 +65,8 @@ func (b *Budget) Release(size int64) {
 // GetUsedSize returns the sum of the charges.
 func (b *Budget) GetUsedSize() int64 { return b.usedSize.Load() }
 
-// IsOverdrawn reports whether the charges exceed the capacity.
-func (b *Budget) IsOverdrawn() bool { return b != nil && b.usedSize.Load() > b.capacity }
+// GetOverdraft returns the size by which the charges exceed the capacity, or zero.
+func (b *Budget) GetOverdraft() int64 { return max(b.usedSize.Load()-b.capacity, 0) }
 
 // Reservation is the memory of one request. It is safe for concurrent use.
 type Reservation struct {

@@ -10,7 +10,7 @@ func TestOverdraftRefusesReservationsUntilItIsReleased(t *testing.T) {
 	budget := New(4 * UnreservedSize)
 	reservation := &Reservation{Budget: budget}
 	budget.Overdraw(5 * UnreservedSize)
-	require.True(t, budget.IsOverdrawn())
+	require.EqualValues(t, UnreservedSize, budget.GetOverdraft())
 	require.True(t, reservation.TryAdd(UnreservedSize))
 	require.False(t, reservation.TryAdd(1))
 	budget.Release(5 * UnreservedSize)

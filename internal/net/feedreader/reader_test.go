@@ -156,7 +156,7 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 					return map[int]feed.Status{0: feed.StatusUnavailable}[callCount%17]
 				}
 				c.checkLargeTransactions(c.readAll(Options{Memory: budget.OpenShare(), RetryTimeout: time.Second}, func(reader *Reader, _ []Event) {
-					require.False(t, budget.IsOverdrawn())
+					require.Zero(t, budget.GetOverdraft())
 					if w := reader.window; w != nil {
 					require.True(t, reader.window == nil || reader.memory.chargedSize >= reader.window.getRetainedSize())
 				}))

@@ -64,7 +64,7 @@ func TestRevisionsOfLargeShardStayWithinShare(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprintf("%04000d=%d", count/2, count%2), fmt.Sprintf("%s=%s", revision.Key, revision.Value))
 		require.Equal(t, first+base.Epoch(count%2), revision.Epoch)
-		require.False(t, budget.IsOverdrawn())
+		require.Zero(t, budget.GetOverdraft())
 		require.True(t, count > 0 || !budget.TryAcquire(2*minSortBufferSize), "the buffer is not charged")
 		count++
 	}
