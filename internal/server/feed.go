@@ -35,7 +35,6 @@ type feedForwarder struct {
 	clients clientSource
 	// awaitAdmission is that of the frontend.
 	awaitAdmission func(context.Context) (context.Context, context.CancelFunc)
-	memory         *membudget.Budget
 	slots          feedSlots
 	// isStopping ends each feed at its next page, because a graceful shutdown would wait for it.
 	isStopping atomic.Bool
@@ -43,7 +42,7 @@ type feedForwarder struct {
 
 // forwardFeed passes each page of request to sendPage, until that fails or the feed ends.
 func (f *feedForwarder) forwardFeed(ctx context.Context, request *twinkvv1.ReadFeedRequest, sendPage func([]client.FeedEvent) error) error {
-	ctx, releaseSlot, err := f.slots.acquireSlot(context.WithValue(ctx, membudget.ContextKey{}, f.memory), access.GetGuard(ctx).GetName())
+	ctx, releaseSlot, err := f.slots.acquireSlot(ctx, access.GetGuard(ctx).GetName())
 	if err != nil {
 		return err
 	}
@@ -137,7 +136,9 @@ func (f *feedForwarder) serveHTTP(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	output := &feedResponse{writer: writer, memory: f.memory, controller: http.NewResponseController(writer), isHead: request.Method == http.MethodHead}
+	output := &feedResponse{
+		writer: writer, controller: http.NewResponseController(writer), memory: membudget.GetBudget(request.Context()), isHead: request.Method == http.MethodHead,
+	}
 	// The request's own context would end when a client half-closes its connection. A write fails once it has gone.
 	err = f.forwardFeed(context.WithoutCancel(request.Context()), feedRequest, output.writePage)
 	if !output.hasHeader && err != nil {

@@ -75,9 +75,12 @@ func (f *frontend) startServers(
 	if err != nil {
 		return topology.Addresses{}, errors.Join(err, grpcListener.Close())
 	}
-	f.feeds.clients, f.feeds.awaitAdmission, f.feeds.memory = f.clients, f.awaitAdmission, f.memory
+	f.feeds.clients, f.feeds.awaitAdmission = f.clients, f.awaitAdmission
 	f.grpcServer, f.httpServer = f.newGRPCServer(), newHTTPServer(handler, f.logger, f.accessLog)
 	f.httpServer.ConnState = f.drainer.trackHTTPState
+	f.httpServer.BaseContext = func(net.Listener) context.Context {
+		return context.WithValue(context.Background(), membudget.ContextKey{}, f.memory)
+	}
 	registerServices(f.grpcServer)
 	ctx, cancel := context.WithCancel(context.Background())
 	f.stopTokenPoll = cancel

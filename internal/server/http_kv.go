@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/puvela/twinkv/client"
-	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/net/router"
 	"github.com/puvela/twinkv/internal/server/jsonapi"
@@ -262,7 +261,7 @@ func serveScan(e *exchange) error {
 	if err != nil {
 		return err
 	}
-	page, err := e.client.Scan(context.WithValue(e.ctx, membudget.ContextKey{}, e.memory.Budget), options)
+	page, err := e.client.Scan(e.ctx, options)
 	if err != nil {
 		return err
 	}
