@@ -135,6 +135,9 @@ func (r *Reader) advanceFeed() error {
 	if r.window != nil {
 		r.window.sendRequests()
 	}
+	if r.memory.blockedSince != 0 && r.window != nil && len(r.window.changes) > 0 {
+		r.exposeChanges()
+	}
 	if err := r.memory.checkRetryTimeout(r.options.RetryTimeout); err != nil {
 		return err
 	}

@@ -157,7 +157,6 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 				}
 				c.checkLargeTransactions(c.readAll(Options{Memory: budget.OpenShare(), RetryTimeout: time.Second}, func(reader *Reader, _ []Event) {
 					require.Zero(t, budget.GetOverdraft())
-					if w := reader.window; w != nil {
 					require.True(t, reader.window == nil || reader.memory.chargedSize >= reader.window.getRetainedSize())
 				}))
 				require.True(t, budget.TryAcquire(memorySize))

@@ -118,7 +118,8 @@ func (w *windowReader) resumeParkedShards() {
 	for _, read := range others {
 		isResumed[read.shard] = heldSizes[read.shard] <= limit
 	}
-	for index := 0; index < len(transactions) && w.urgentSize <= w.bufferSize/2; index++ {
+	// Those that grow out of a round keep what they have read, so a round is small.
+	for index := 0; index < len(transactions) && w.urgentSize <= w.bufferSize/8; index++ {
 		for _, state := range transactions[index].shards {
 			w.makeUrgent(state)
 			isResumed[state.read.shard] = true

@@ -194,7 +194,8 @@ func (w *windowReader) sendRequests() {
 			if queue.requestCount >= depth || len(queue.urgent) == 0 && (len(queue.regular) == 0 || !allowsRegular) {
 				continue
 			}
-			if !w.memory.allowsGrowth(feed.MaxPageSize) {
+			// The missing values are already charged, and their delivery frees memory.
+			if (w.requestCount > 0 || w.loader.missingCount == 0) && !w.memory.allowsGrowth(feed.MaxPageSize) {
 				return
 			}
 			w.sendRequest(base.NodeID(node))
