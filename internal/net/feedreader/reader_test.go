@@ -141,7 +141,7 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 		"large values in two shards":     {200, 100, 2, 10, 16 << 10},
 		"small values in two shards":     {4, 100, 2, 200, 500},
 		"small values in many shards":    {2000, 200, 2, 200, 300},
-		"medium values in many shards":   {2000, 30, 40, 80, 600},
+		"medium values in many shards":   {1000, 100, 10, 80, 600},
 		"small values in one shard":      {200, 200, 1, 200, 500},
 		"one large value in one shard":   {200, 400, 1, 1, 100 << 10},
 	} {

@@ -11,11 +11,11 @@ import (
 
 // This file decides which shards of a window continue, and how far.
 
-// An open record is large above its shard's share of the buffer, and above minLargeRecordSize.
+// An open record is large above half of its shard's share of the buffer, and above minLargeRecordSize.
 const minLargeRecordSize = 2 << 10
 
 func (w *windowReader) hasLargeRecord(state *shardState) bool {
-	return state.openSize > max(w.bufferSize/w.unfinishedCount, minLargeRecordSize)
+	return state.openSize > max(w.bufferSize/w.unfinishedCount/2, minLargeRecordSize)
 }
 
 func (w *windowReader) isFull() bool { return w.joiner.heldSize+w.openSize > w.bufferSize }
@@ -100,6 +100,7 @@ func (w *windowReader) listOpenTransactions() (transactions []*openTransaction) 
 // buffer. Without either, it resumes the shards that hold least, and any large transactions.
 func (w *windowReader) resumeParkedShards() {
 	transactions, heldSizes, limit := w.listOpenTransactions(), w.joiner.heldSizes, w.bufferSize/len(w.parked)
+	hasLargeParts := len(transactions) > 0
 	others := slices.DeleteFunc(slices.Clone(w.parked), func(read *shardRead) bool {
 		return w.shards[read.shard].getOpenPart() != nil && w.hasLargeRecord(&w.shards[read.shard])
 	})
@@ -126,5 +127,7 @@ func (w *windowReader) resumeParkedShards() {
 		}
 	}
 	w.parked = slices.DeleteFunc(w.parked, func(read *shardRead) bool { return isResumed[read.shard] && w.enqueueRead(read) })
-	w.roundSize = max(w.unfinishedCount-len(w.parked), 1)
+	if w.roundSize = max(w.unfinishedCount-len(w.parked), 1); hasLargeParts { // A long page would only begin further ones.
+		w.roundSize = w.unfinishedCount
+	}
 }

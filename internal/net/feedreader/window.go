@@ -40,7 +40,7 @@ type windowReader struct {
 	// nodes are indexed by their ID.
 	nodes                         []nodeQueue
 	requestCount, unfinishedCount int
-	// roundSize is the number of shards that have continued when all others were last parked.
+	// roundSize shards share the buffer. Usually they are those that have continued when all were last parked.
 	roundSize int
 	// openSize sums shardState.openSize, urgentSize that of the shards with an urgent read, and counterSize feed.ShardReader.CounterSize.
 	openSize, urgentSize, counterSize int
