@@ -96,15 +96,17 @@ func (w *windowReader) listOpenTransactions() (transactions []*openTransaction) 
 	return transactions
 }
 
-// resumeParkedShards resumes the large transactions whose parts have all begun, and the other shards within their share of the
-// buffer. Without either, it resumes the shards that hold least, and any large transactions.
+// resumeParkedShards resumes the large transactions whose parts have all begun and follow no held one, and the other shards
+// within their share of the buffer. Without either, it resumes the shards that hold least, and any large transactions.
 func (w *windowReader) resumeParkedShards() {
 	transactions, heldSizes, limit := w.listOpenTransactions(), w.joiner.heldSizes, w.bufferSize/len(w.parked)
 	hasLargeParts := len(transactions) > 0
 	others := slices.DeleteFunc(slices.Clone(w.parked), func(read *shardRead) bool {
 		return w.shards[read.shard].getOpenPart() != nil && w.hasLargeRecord(&w.shards[read.shard])
 	})
-	ready := slices.DeleteFunc(slices.Clone(transactions), func(open *openTransaction) bool { return open.missingCount != 0 })
+	ready := slices.DeleteFunc(slices.Clone(transactions), func(open *openTransaction) bool {
+		return open.missingCount != 0 || slices.ContainsFunc(open.shards, func(state *shardState) bool { return heldSizes[state.read.shard] > 0 })
+	})
 	switch {
 	case len(ready) > 0:
 		transactions = ready
