@@ -8,4 +8,4 @@
 
 **Fix.** Beyond its buffer, the reader drops such a value, and reads it again when its transaction is next. See [the design](../design/memory-budget.md).
 
-**Test.** `TestLargeTransactionsOfOneWindowStayWithinMemory`.
+**Test.** `TestLargeTransactionsOfOneWindowStayWithinMemory`, `TestRandomDrillsKeepLargeValuesExactInSmallBuffer`.

@@ -22,7 +22,7 @@ The charges alone left a node at 577 to 582 MiB of 592, because the collector's 
 |---|---|
 | Sort runs in temporary files | Not built. It needs disk space, which a backup of a nearly full node lacks |
 | Scan the data and the undo records in key order | Not built. It reads the whole shard, and would have to derive the epochs a second way |
-| Read the changes in passes, and keep the lowest keys of each (chosen) | 96 MiB holds about 700,000 keys. The work is quadratic beyond that, but a pass only compares two keys for most changes |
+| Read the changes in passes, and keep the lowest keys of each (chosen) | 96 MiB holds about 700,000 keys. The work is quadratic beyond that, but a pass only compares two keys for most changes. With 20 million keys in one shard, the passes were half of the CPU time of the export |
 
 ## The feed
 
@@ -31,10 +31,28 @@ A transaction waits for its parts, and a record does not name the other shards. 
 - A value that exceeds the limit of its page is the only unbounded part of that head. Beyond the buffer it is dropped, and read again by its position and its index in the page. That needs no new message, so it works with nodes of version 5.
 - Spilling to a file would put values on the disks of proxies.
 - A page can end within a record. Shards took turns, so each had most of a large record in memory, uncounted. The rest of a large record now comes first.
+- Parts of many small values defeat both rules, because every shard finished its part. Beyond the buffer, a large part now waits until all parts of its transaction have begun.
 
-What remains is charged, and fails a forwarded feed as `overloaded` if it exceeds the whole budget: the keys and small values of waiting transactions, and one sum for each counter.
+The last rule needed three corrections, each found by the peak of a test with 16 MiB:
+
+| Wrong guess | Effect |
+|---|---|
+| The few shards that are not parked can have long pages | Each began a further large part. The peak reached the limit |
+| Smaller rounds waste less | By itself it was worse, because each round gave those shards another long page |
+| Any transaction whose parts have begun can be read | Those behind a held one were held too, and starved it. Without them the peak is 10 to 11 MiB, in 20 of 20 runs |
+
+What remains is charged, and fails a forwarded feed as `overloaded` if it exceeds the whole budget: partial transactions, which only the end of a window reveals, and one sum for each counter.
+The sums had no limit before, so a server now refuses a window that it passed by exceeding its memory.
+
+On 6,000 shards, the command line read three backlogs three times with each binary, alternately, on a loaded machine. Its CPU time in seconds:
+
+| Backlog | Before | After |
+|---|---|---|
+| 212,000 puts of 256 bytes | 0.73, 0.71, 0.76 | 0.67, 0.65, 0.65 |
+| 99,000 changes of transfers | 1.54, 1.56, 1.54 | 1.67, 1.51, 1.64 |
+| 37,000 puts of 8,000 bytes | 1.15, 0.95, 1.10 | 1.09, 1.04, 1.09 |
 
 ## Replicas
 
 With 100,000 replicas, a node's live heap was 420 to 525 MB: 1.4 KB for each shard's two records, 0.6 to 0.8 KB for its replica and Raft group, and 1 KB more for a leader. No client causes that memory, and none of it is a buffer.
-The manual's formula has a term for it instead.
+The manual's formula has a term for it instead, which gives 943 MiB for that node. Its peak was 636 to 832 MiB, and 873 MiB in a consistent promotion.
