@@ -22,7 +22,9 @@ The charges alone left a node at 577 to 582 MiB of 592, because the collector's 
 |---|---|
 | Sort runs in temporary files | Not built. It needs disk space, which a backup of a nearly full node lacks |
 | Scan the data and the undo records in key order | Not built. It reads the whole shard, and would have to derive the epochs a second way |
-| Read the changes in passes, and keep the lowest keys of each (chosen) | 96 MiB holds about 700,000 keys. The work is quadratic beyond that, but a pass only compares two keys for most changes. With 20 million keys in one shard, the passes were half of the CPU time of the export |
+| Read the changes in passes, and keep the lowest keys of each | The work is quadratic beyond one buffer, but a pass only compares two keys for most changes |
+| That, with a map of strings in 96 MiB | With 20 million keys in one shard, the passes were half of the CPU time of the export, which took 499 s on a loaded machine. The node reached 619 MiB of 592, after 539 from the load alone |
+| That, with one array of keys and a hash set of indexes in 64 MiB (chosen) | RESULT |
 
 ## The feed
 

@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
-	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/membudget"
@@ -12,13 +14,14 @@ import (
 const (
 	// The buffer of a changeSorter has the target size of its membudget.Share, within these limits.
 	minSortBufferSize = 4 << 20
-	maxSortBufferSize = 96 << 20
-	// keyEpochOverhead is the memory of a keyEpoch in changeSorter.selected and changeSorter.isSelected, without its key.
-	keyEpochOverhead = 96
+	maxSortBufferSize = 64 << 20
+	// sortEntryOverhead is the memory of a sortEntry and of its slots, with their spare capacity.
+	sortEntryOverhead = 32
 	// sortChargeStep is the growth of a buffer after which its Share is charged.
 	sortChargeStep = 256 << 10
-	// pivotSampleCount elements estimate the upper quartile of a full buffer.
+	// pivotSampleCount entries estimate the upper quartile of a full buffer.
 	pivotSampleCount = 64
+	minSlotCount     = 64
 )
 
 // keyEpoch is a changed key. The user of a changeSorter defines epoch.
@@ -27,11 +30,7 @@ type keyEpoch struct {
 	epoch base.Epoch
 }
 
-func compareKeyEpochs(a, b keyEpoch) int {
-	return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.epoch, b.epoch))
-}
-
-// compareTo is compareKeyEpochs without a copy of key.
+// compareTo compares k with key and epoch, without a copy of key.
 func (k *keyEpoch) compareTo(key []byte, epoch base.Epoch) int {
 	switch {
 	case k.key < string(key):
@@ -43,16 +42,23 @@ func (k *keyEpoch) compareTo(key []byte, epoch base.Epoch) int {
 	}
 }
 
+// sortEntry is a keyEpoch whose key is in changeSorter.keys.
+type sortEntry struct {
+	start, end uint32
+	epoch      base.Epoch
+}
+
 // changeSorter orders any number of changes, which a shard stores in log order, in bounded memory. Each pass reads all of
 // them, and selects the lowest ones that no earlier pass has.
 type changeSorter struct {
 	memory *membudget.Share
 	// The pass selects the changes above lowerBound and below upperBound. Either is nil if there is none.
 	lowerBound, upperBound *keyEpoch
-	selected               []keyEpoch
-	isSelected             map[keyEpoch]struct{}
-	// size is that of selected, and chargedSize its highest value in this pass, rounded up.
-	size, chargedSize int
+	keys                   []byte
+	entries                []sortEntry
+	// slots is a hash set with linear probing. Each is zero, or an index of entries plus one. A map would halve the keys of a pass.
+	slots       []uint32
+	chargedSize int
 }
 
 // SetMemory makes s charge the buffers of IterateRevisions, IterateDifferences and FindSplitKey to memory.
@@ -61,41 +67,59 @@ func (s *Image) SetMemory(memory *membudget.Share) { s.memory = memory }
 // visitSortedChanges passes each distinct change of scan to visit in order, until that returns false or an error. Each
 // call of scan must add the same changes.
 func visitSortedChanges(memory *membudget.Share, scan func(add func([]byte, base.Epoch)) error, visit func(keyEpoch) (bool, error)) error {
-	s := &changeSorter{memory: memory}
+	s := &changeSorter{memory: memory, slots: make([]uint32, minSlotCount)}
 	defer func() { memory.Add(-s.chargedSize) }()
-	for {
-		s.isSelected = map[keyEpoch]struct{}{}
+	for ; ; s.startNextPass() {
 		if err := scan(s.addChange); err != nil {
 			return err
 		}
-		slices.SortFunc(s.selected, compareKeyEpochs)
-		if s.isSelected = nil; s.upperBound != nil {
-			s.selected = append(s.selected, *s.upperBound)
-		}
-		for _, selected := range s.selected {
-			if needsMore, err := visit(selected); !needsMore || err != nil {
+		slices.SortFunc(s.entries, s.compareEntries)
+		for _, entry := range s.entries {
+			if needsMore, err := visit(keyEpoch{string(s.getKey(entry)), entry.epoch}); !needsMore || err != nil {
 				return err
 			}
 		}
 		if s.upperBound == nil {
 			return nil
 		}
-		memory.Add(-s.chargedSize)
-		*s = changeSorter{memory: memory, lowerBound: s.upperBound}
+		if needsMore, err := visit(*s.upperBound); !needsMore || err != nil {
+			return err
+		}
 	}
+}
+
+func (s *changeSorter) getKey(entry sortEntry) []byte { return s.keys[entry.start:entry.end] }
+
+func (s *changeSorter) compareEntries(a, b sortEntry) int {
+	return cmp.Or(bytes.Compare(s.getKey(a), s.getKey(b)), cmp.Compare(a.epoch, b.epoch))
+}
+
+func (s *changeSorter) getTargetSize() int {
+	return min(max(s.memory.GetTargetSize(), minSortBufferSize), maxSortBufferSize)
+}
+
+// startNextPass reuses the buffer, unless its target size has fallen.
+func (s *changeSorter) startNextPass() {
+	if s.chargedSize > s.getTargetSize()+sortChargeStep {
+		s.memory.Add(-s.chargedSize)
+		s.keys, s.entries, s.slots, s.chargedSize = nil, nil, make([]uint32, minSlotCount), 0
+	}
+	s.lowerBound, s.upperBound, s.keys, s.entries = s.upperBound, nil, s.keys[:0], s.entries[:0]
+	clear(s.slots)
 }
 
 func (s *changeSorter) addChange(key []byte, epoch base.Epoch) {
 	if s.lowerBound != nil && s.lowerBound.compareTo(key, epoch) >= 0 || s.upperBound != nil && s.upperBound.compareTo(key, epoch) <= 0 {
 		return
 	}
-	if _, isSelected := s.isSelected[keyEpoch{string(key), epoch}]; isSelected {
-		return
+	s.selectChange(key, epoch)
+	if 4*len(s.entries) > 3*len(s.slots) {
+		s.slots = make([]uint32, 2*len(s.slots))
+		s.selectAgain()
 	}
-	s.selectChange(keyEpoch{string(key), epoch})
 	switch {
-	case s.size <= s.chargedSize:
-	case s.chargedSize < min(max(s.memory.GetTargetSize(), minSortBufferSize), maxSortBufferSize):
+	case len(s.keys)+len(s.keys)/8+len(s.entries)*sortEntryOverhead <= s.chargedSize:
+	case s.chargedSize < s.getTargetSize():
 		s.memory.Add(sortChargeStep)
 		s.chargedSize += sortChargeStep
 	default:
@@ -103,26 +127,40 @@ func (s *changeSorter) addChange(key []byte, epoch base.Epoch) {
 	}
 }
 
-func (s *changeSorter) selectChange(added keyEpoch) {
-	s.selected, s.isSelected[added] = append(s.selected, added), struct{}{}
-	s.size += len(added.key) + keyEpochOverhead
+// selectChange has no effect if the pass already has the change.
+func (s *changeSorter) selectChange(key []byte, epoch base.Epoch) {
+	const epochMultiplier = 0x9e3779b97f4a7c15 // It spreads the consecutive epochs of one key.
+	mask := uint64(len(s.slots) - 1)
+	index := (xxhash.Sum64(key) + uint64(epoch)*epochMultiplier>>32) & mask
+	for ; s.slots[index] != 0; index = (index + 1) & mask {
+		if entry := s.entries[s.slots[index]-1]; entry.epoch == epoch && bytes.Equal(s.getKey(entry), key) {
+			return
+		}
+	}
+	s.entries = append(s.entries, sortEntry{uint32(len(s.keys)), uint32(len(s.keys) + len(key)), epoch})
+	s.keys, s.slots[index] = append(s.keys, key...), uint32(len(s.entries))
+}
+
+// selectAgain fills the empty slots with the entries below upperBound, and moves those to the front.
+func (s *changeSorter) selectAgain() {
+	keys, entries := s.keys, s.entries
+	s.keys, s.entries = keys[:0], entries[:0]
+	for _, entry := range entries {
+		if key := keys[entry.start:entry.end]; s.upperBound == nil || s.upperBound.compareTo(key, entry.epoch) > 0 {
+			s.selectChange(key, entry.epoch)
+		}
+	}
 }
 
 // lowerUpperBound leaves about a quarter of the selected changes to later passes.
 func (s *changeSorter) lowerUpperBound() {
-	sample := make([]keyEpoch, pivotSampleCount)
+	sample := make([]sortEntry, pivotSampleCount)
 	for index := range sample {
-		sample[index] = s.selected[index*len(s.selected)/pivotSampleCount]
+		sample[index] = s.entries[index*len(s.entries)/pivotSampleCount]
 	}
-	slices.SortFunc(sample, compareKeyEpochs)
-	s.upperBound = new(sample[pivotSampleCount/4*3])
-	previous := s.selected
-	s.selected, s.size = previous[:0], 0
-	clear(s.isSelected)
-	for _, selected := range previous {
-		if compareKeyEpochs(selected, *s.upperBound) < 0 {
-			s.selectChange(selected)
-		}
-	}
-	clear(previous[len(s.selected):])
+	slices.SortFunc(sample, s.compareEntries)
+	pivot := sample[pivotSampleCount/4*3]
+	s.upperBound = &keyEpoch{string(s.getKey(pivot)), pivot.epoch}
+	clear(s.slots)
+	s.selectAgain()
 }

@@ -40,7 +40,7 @@ func TestSorterOrdersManyBuffersOfChangesWithinItsShare(t *testing.T) {
 			sorted = append(sorted, next)
 			return true, nil
 		}))
-		slices.SortFunc(changes, compareKeyEpochs)
+		slices.SortFunc(changes, func(a, b keyEpoch) int { return a.compareTo([]byte(b.key), b.epoch) })
 		require.True(t, slices.Equal(slices.Compact(changes), sorted), name)
 		require.True(t, passCount > 1 && passCount < 9, "name=%s, passCount=%d", name, passCount)
 		require.True(t, budget.TryAcquire(memorySize))
