@@ -31,6 +31,16 @@ Real processes on a busy machine, one run each.
 | Transfers in 20 s beside a waiting write | 17 to 19 | 10,308, the slowest in 0.18 s |
 | Settlements beside a blocked one | Timeout | 0.02 s |
 
+Transactions of two puts beside 2,000 unrelated puts, all through one forwarding node, one run each:
+
+| Transactions | Succeeded, before and now | Timed out | Unrelated puts refused |
+|---|---|---|---|
+| One batch of 10,000 on two keys | 731, 1,566 | 9,269, 495 | 660, 0 |
+| 4,000/s for 10 s, each on one of 10 hot keys | 6,717, 10,321 | 55, 0 | 1,456, 0 |
+| 4,000/s for 10 s, on random pairs of 20 keys | 868, 663 | 7,415, 1,726 | 1,567, 0 |
+
+In the last row most attempts hold one key while they wait for the other, which probably makes the time of a turn too uneven for the prediction.
+
 60,000 transfers in 10 s took the four nodes 16.3, 17.0 and 16.8 s of CPU time before, and 16.3, 16.4 and 16.6 s with the change, in alternating runs.
 
 ## Limits
