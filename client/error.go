@@ -75,8 +75,8 @@ const (
 type Outcome string
 
 const (
-	// OutcomeNotApplied means that no attempt of this call was applied, or ever will be. It says nothing
-	// about earlier calls with the same request ID.
+	// OutcomeNotApplied means that no attempt of this call was applied, or ever will be. Only with
+	// [Error.IsRejection] does that include the earlier calls with the same request ID.
 	OutcomeNotApplied Outcome = "not-applied"
 	// OutcomeUnknown means that the write may have been applied, or may still be. Repeat it with
 	// [Error.RequestID] to find out.
@@ -107,6 +107,9 @@ type Error struct {
 	Replayed bool
 	// IsRejection is set if the shard has evaluated the write and committed this result, as for a failed condition.
 	IsRejection bool
+	// IsCallNotApplied is set on a rejection with [OutcomeUnknown] if only an earlier call with the same request ID can
+	// still be applied. The rejection of the first call with an ID is then final.
+	IsCallNotApplied bool
 	// BothSites is set if a replica in each site holds the rejection.
 	BothSites bool
 	// RecoveryToken is as in [WriteResult], for a rejection and for [CodeNotFound].

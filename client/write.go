@@ -193,6 +193,7 @@ func (c *Client) SubmitTransaction(transaction *Transaction, timeout time.Durati
 
 type writeCall struct {
 	router.Call
+	client   *Client
 	callback func(WriteResult, error)
 }
 
@@ -230,7 +231,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 		callback(WriteResult{}, wrapError(err))
 		return nil
 	}
-	call := &writeCall{callback: callback}
+	call := &writeCall{client: c, callback: callback}
 	call.Handler = call
 	call.Request.Shard, call.Request.RequireBothSites = shard, transaction.RequireBothSites || c.requireBothSites
 	call.Request.Claim, call.HasGeneratedID = recoverytoken.Claim{Token: token, IsCondition: token != 0}, len(transaction.RequestID) == 0
@@ -240,7 +241,7 @@ func (c *Client) newWriteCall(transaction *Transaction, callback func(WriteResul
 
 // Finish implements router.Handler.
 func (c *writeCall) Finish(outcome router.Outcome) {
-	failure, mayBeApplied, response := convertFailure(outcome), outcome.MayBeAppended, outcome.Response
+	failure, response := convertFailure(outcome), outcome.Response
 	if failure == nil {
 		if response.Result.Status == command.StatusApplied {
 			c.callback(WriteResult{
@@ -252,16 +253,8 @@ func (c *writeCall) Finish(outcome router.Outcome) {
 			return
 		}
 		failure = convertRejection(response)
-		// A committed rejection settles earlier attempts too, unless a promotion can drop it and revive one.
-		// A generated request ID has no attempts but those of this call.
-		// The coordinator of a multi-tag transaction makes attempts of its own.
-		mayBeApplied = (mayBeApplied || response.Result.HasAbortedAttempt) && !response.BothSites || response.MayBeRevived && !c.HasGeneratedID
-		// No leader of this generation has accepted an earlier one's token, and `dr reconcile apply` honors the rejection.
-		if failure.Code == CodeRecoveryTokenChanged && c.Request.Claim.Token.GetGeneration() < response.Generation {
-			mayBeApplied = false
-		}
-	}
-	if mayBeApplied {
+		c.classifyRejection(failure, outcome)
+	} else if outcome.MayBeAppended {
 		failure.Outcome = OutcomeUnknown
 	}
 	var sent command.Command

@@ -260,5 +260,6 @@ func encodeError(failure *client.Error) *twinkvv1.Error {
 		RequestId: failure.RequestID, FailedCondition: uint32(failure.FailedCondition), CurrentVersion: failure.CurrentVersion,
 		FailedWrite: uint32(failure.FailedWrite), CurrentValue: failure.CurrentValue, Replayed: failure.Replayed,
 		RecoveryToken: failure.RecoveryToken, StateId: failure.StateID, BothSites: failure.BothSites, CurrentValueUnknown: failure.IsCurrentValueUnknown,
+		CallNotApplied: failure.IsCallNotApplied,
 	}
 }

@@ -10,7 +10,7 @@
 [An earlier version](../design/token.md#what-remains-for-callers-without-a-token) was deleted because it failed the next put on every idle connection. So a forwarder that learns of a recovery now ends the earlier connections:
 it sends a GOAWAY frame for gRPC, closes HTTP connections that have been idle for 1 s, and ends the others with their next response.
 
-**What remains.** A load balancer or a library that sends an old call on a new connection (`TestLimitLateCallWithoutTokenOutlivesRejection`).
+**What remains.** A load balancer or a library can send an old call on a new connection. So [its rejection is not final](late-call-without-token.md) outside sync.
 
 **Test.** `TestWriteWithoutTokenIsAsOldAsItsHTTPConnection` and `TestRecoveryMovesGRPCCallsToNewConnection`. `TestRecoveryTokenAcrossPromotion` required that no first write on an idle connection fails, which is the bug. It now allows that one refusal.
 

@@ -1933,8 +1933,11 @@ type Error struct {
 	BothSites     bool   `protobuf:"varint,12,opt,name=both_sites,json=bothSites,proto3" json:"both_sites,omitempty"`
 	// Replaces current_value if other transactions with keys of several tags were adding to the key.
 	CurrentValueUnknown bool `protobuf:"varint,13,opt,name=current_value_unknown,json=currentValueUnknown,proto3" json:"current_value_unknown,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set on a rejection with outcome-unknown if only an earlier call with the same request ID can still be applied.
+	// The rejection of the first call with an ID is then final.
+	CallNotApplied bool `protobuf:"varint,14,opt,name=call_not_applied,json=callNotApplied,proto3" json:"call_not_applied,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2054,6 +2057,13 @@ func (x *Error) GetBothSites() bool {
 func (x *Error) GetCurrentValueUnknown() bool {
 	if x != nil {
 		return x.CurrentValueUnknown
+	}
+	return false
+}
+
+func (x *Error) GetCallNotApplied() bool {
+	if x != nil {
+		return x.CallNotApplied
 	}
 	return false
 }
@@ -2476,7 +2486,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xbb\x03\n" +
+	"expires_at\x18\x04 \x01(\tR\texpiresAt\"\xe5\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12\x18\n" +
@@ -2493,7 +2503,8 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\bstate_id\x18\v \x01(\x04R\astateId\x12\x1d\n" +
 	"\n" +
 	"both_sites\x18\f \x01(\bR\tbothSites\x122\n" +
-	"\x15current_value_unknown\x18\r \x01(\bR\x13currentValueUnknown\"m\n" +
+	"\x15current_value_unknown\x18\r \x01(\bR\x13currentValueUnknown\x12(\n" +
+	"\x10call_not_applied\x18\x0e \x01(\bR\x0ecallNotApplied\"m\n" +
 	"\x12GetShardMapRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

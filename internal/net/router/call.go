@@ -64,6 +64,7 @@ type Call struct {
 	Request command.Request
 	Handler Handler
 	// InputAge is the time for which a forwarded request may have been in a network, a socket or a paused process before Submit.
+	// It is positive exactly for a forwarded write with its caller's request ID.
 	InputAge time.Duration
 	// HasGeneratedID is set if no other Call can use the request ID before this one ends. It then continues across a promotion
 	// or a forced recovery. Its attempts still have a Claim, because the network can deliver one after the Call's end.

@@ -38,6 +38,7 @@ type WriteResult struct {
 type Error struct {
 	Code            client.Code    `json:"code"`
 	Outcome         client.Outcome `json:"outcome"`
+	CallNotApplied  bool           `json:"call_not_applied,omitzero"`
 	Message         string         `json:"message"`
 	RequestID       string         `json:"request_id,omitempty"`
 	FailedCondition *int           `json:"failed_condition,omitempty"`
@@ -121,7 +122,7 @@ func MakeItem(item client.Item) Item {
 // MakeError converts failure.
 func MakeError(failure *client.Error) Error {
 	result := Error{Code: failure.Code, Outcome: failure.Outcome, Message: failure.Message, RequestID: string(failure.RequestID)}
-	result.RecoveryToken = failure.RecoveryToken
+	result.RecoveryToken, result.CallNotApplied = failure.RecoveryToken, failure.IsCallNotApplied
 	if failure.IsRejection {
 		result.StateID, result.BothSites = failure.StateID, &failure.BothSites
 	}

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
@@ -67,4 +69,34 @@ func TestPausedProxyAppliesNoRejectedWriteAfterPromotion(t *testing.T) {
 		insert := client.NewPut([]byte(key), nil, client.IfAbsent(), client.WithRequestID([]byte("new-"+key)))
 		require.NoError(t, getError(httpDriver{"http://" + proxy.HTTPAddress}.Commit(f.Context, insert)))
 	}
+}
+
+func TestRejectionWithoutTokenIsFinalUnlessPromotionCanDropIt(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{ShardCount: 4})
+	driver := httpDriver{"http://" + f.StartProxy().HTTPAddress}
+	insertKey := func(key string) error {
+		return getError(driver.Commit(f.Context, client.NewPut([]byte(key), nil, client.IfAbsent(), client.WithRequestID([]byte(key)))))
+	}
+	requireRejection := func(key string, expected client.Outcome) {
+		f.RunCommand("put", key, "other")
+		require.NoError(t, getError(driver.Get(f.Context, []byte(key)))) // The proxy then knows the leader.
+		var rejection *client.Error
+		require.ErrorAs(t, insertKey(key), &rejection)
+		require.Equal(t, []any{client.CodeConditionFailed, expected}, []any{rejection.Code, rejection.Outcome})
+	}
+	requireRejection("sync", client.OutcomeNotApplied)
+	require.NoError(t, f.Cluster.CutLink(f.Context, link.Cut{}))
+	f.WaitForMode("async")
+	requireRejection("async", client.OutcomeUnknown)
+	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
+	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
+	f.RunCommand("dr", "promote")
+
+	driver = httpDriver{"http://" + f.StartProxy().HTTPAddress}
+	require.NoError(t, insertKey("async"), "the delayed first call")
+	f.RunCommand("put", "promoted", "other")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // The shard's members must confirm its term first.
+		assert.ErrorContains(t, insertKey("promoted"), "condition_failed (not-applied)")
+	}, time.Minute, 100*time.Millisecond)
 }

@@ -146,7 +146,7 @@ func convertGRPCError(err error) error {
 
 func convertErrorMessage(message *twinkvv1.Error) error {
 	return &client.Error{
-		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), Message: message.Message,
+		Code: client.Code(message.Code), Outcome: client.Outcome(message.Outcome), IsCallNotApplied: message.CallNotApplied, Message: message.Message,
 		FailedCondition: int(message.FailedCondition), CurrentVersion: message.CurrentVersion,
 		FailedWrite: int(message.FailedWrite), CurrentValue: message.CurrentValue, IsCurrentValueUnknown: message.CurrentValueUnknown,
 	}

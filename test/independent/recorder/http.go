@@ -68,6 +68,7 @@ type jsonWriteResult struct {
 type jsonError struct {
 	Code            client.Code    `json:"code"`
 	Outcome         client.Outcome `json:"outcome"`
+	CallNotApplied  bool           `json:"call_not_applied"`
 	Message         string         `json:"message"`
 	FailedCondition int            `json:"failed_condition"`
 	CurrentVersion  uint64         `json:"current_version"`
@@ -77,7 +78,7 @@ type jsonError struct {
 
 func (e jsonError) convertError() error {
 	return &client.Error{
-		Code: e.Code, Outcome: e.Outcome, Message: e.Message,
+		Code: e.Code, Outcome: e.Outcome, IsCallNotApplied: e.CallNotApplied, Message: e.Message,
 		FailedCondition: e.FailedCondition, CurrentVersion: e.CurrentVersion,
 		FailedWrite: e.FailedWrite, CurrentValue: *cmp.Or(e.CurrentValue, new(int64)), IsCurrentValueUnknown: e.CurrentValue == nil,
 	}

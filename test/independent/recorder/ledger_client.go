@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -129,11 +130,14 @@ func (c *ledgerClient) sendCall(ledger *record.LedgerHistory, t *bank.Transactio
 		}
 		return err
 	})
-	if err != nil {
-		answer = convertFailure(err)
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if err != nil {
+		if !slices.ContainsFunc(ledger.Calls, func(other *bank.Call) bool { return other != call && other.Transaction == t }) {
+			finalizeFirstRejection(err)
+		}
+		answer = convertFailure(err)
+	}
 	if answer.Outcome != bank.OutcomeUnknown {
 		call.Answer = answer
 		call.End = getLedgerTime()

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -64,6 +65,9 @@ func (r *recorder) sendWrite(write *record.Write) {
 func (r *recorder) addAttempt(write *record.Write, call record.Call, result client.WriteResult, err error) {
 	attempt := record.Attempt{Call: call}
 	if err != nil {
+		if len(write.Attempts) == 0 {
+			finalizeFirstRejection(err)
+		}
 		failure := setFailure(&attempt.Call, err)
 		attempt.Version, attempt.FailedCondition = failure.CurrentVersion, failure.FailedCondition
 		attempt.StateID = failure.StateID
@@ -84,6 +88,14 @@ func (r *recorder) addAttempt(write *record.Write, call record.Call, result clie
 		}
 	}
 	write.Attempts = append(write.Attempts, attempt)
+}
+
+// finalizeFirstRejection takes the error of the first call with a request ID. The checker then holds call_not_applied to
+// the promise of not-applied.
+func finalizeFirstRejection(err error) {
+	if failure, found := errors.AsType[*client.Error](err); found && failure.IsCallNotApplied {
+		failure.Outcome = client.OutcomeNotApplied
+	}
 }
 
 func (r *recorder) runWrite(write *record.Write) {

@@ -191,33 +191,46 @@ func TestLaterLeaderOfRecoveredShardRefusesEarlierCall(t *testing.T) {
 	}
 }
 
-// runLateInsert rejects the retry of an insert in async, and lets a promotion drop that rejection. A load balancer then
-// delivers the first call, with the result of makeClaim for the tokens before and after the promotion.
-func runLateInsert(t *testing.T, makeClaim func(before, after recoverytoken.Token) recoverytoken.Claim) (late *command.Response) {
+// makeRejectedInsert returns an insert of key 1, and its rejection.
+func makeRejectedInsert(c *sim.Cluster, t *testing.T) (insert command.Command, rejection *command.Response) {
+	c.RunOperations(time.Minute, c.NewPut(0, 1))
+	insert = makeEmptyDelete(c, 0, "id")
+	insert.Conditions = []command.Condition{{Key: c.GetKey(0, 1)}}
+	rejection = sendWithClaim(c, insert, 0, recoverytoken.Claim{})
+	require.Equal(t, command.StatusConditionFailed, rejection.Result.Status)
+	require.False(t, rejection.MayBeRevived)
+	return insert, rejection
+}
+
+// A promotion drops the rejection of a retry in async. A load balancer then delivers the first call.
+func TestLateCallWithTokenDoesNotOutliveRejection(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
 		simtest.CutLinkUntilAsync(c)
-		c.RunOperations(time.Minute, c.NewPut(0, 1))
-		insert := makeEmptyDelete(c, 0, "id")
-		insert.Conditions = []command.Condition{{Key: c.GetKey(0, 1)}}
-		retry := sendWithClaim(c, insert, 0, recoverytoken.Claim{})
-		require.Equal(t, command.StatusConditionFailed, retry.Result.Status)
-		require.False(t, retry.MayBeRevived)
+		insert, rejection := makeRejectedInsert(c, t)
 		c.PromoteAfterRefusal(simtest.West, c.DestroySite(simtest.East))
-		late = sendWithClaim(c, insert, 0, makeClaim(retry.RecoveryToken, fetchToken(c, 0)))
-		require.Equal(t, command.CodeOK, late.Code)
+		fetchToken(c, 0)
+		late := sendWithClaim(c, insert, 0, makeTokenCondition(rejection.RecoveryToken))
+		require.Equal(t, command.StatusRecoveryTokenChanged, late.Result.Status)
 	})
-	return late
-}
-
-func TestLateCallWithTokenDoesNotOutliveRejection(t *testing.T) {
-	late := runLateInsert(t, func(before, _ recoverytoken.Token) recoverytoken.Claim { return makeTokenCondition(before) })
-	require.Equal(t, command.StatusRecoveryTokenChanged, late.Result.Status)
 }
 
 // The forwarding node receives the bytes of a new call, and adds its own token.
-func TestLimitLateCallWithoutTokenOutlivesRejection(t *testing.T) {
-	late := runLateInsert(t, func(_, after recoverytoken.Token) recoverytoken.Claim { return recoverytoken.Claim{Token: after} })
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, late.Result.Status) })
+func TestLimitLateCallWithoutTokenOutlivesLostSyncRejection(t *testing.T) {
+	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.Header.Kind != wire.KindShardMessages || frame.To != layout[1] && frame.To != layout[3]
+		}
+		insert, rejection := makeRejectedInsert(c, t)
+		require.True(t, rejection.BothSites)
+		deadNodes := simtest.HoldDownNodes(layout[0], layout[2])
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		_, err := shardrecovery.RecoverShards(c.NewCoordinator(nil), c.MakeRecoverOptions(deadNodes...))
+		require.NoError(t, err)
+		late := sendWithClaim(c, insert, 0, recoverytoken.Claim{Token: fetchToken(c, 0)})
+		require.Equal(t, command.CodeOK, late.Code)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, command.StatusApplied, late.Result.Status) })
+	})
 }

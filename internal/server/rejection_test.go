@@ -1,0 +1,75 @@
+package server_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/status"
+
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/net/rpc"
+	"github.com/puvela/twinkv/internal/server/servertest"
+)
+
+// startRejectingCluster returns the leader of a shard with layout, which answers each write with response.
+func startRejectingCluster(t *testing.T, layout topology.Layout, response command.Response) *servertest.Node {
+	cluster := servertest.StartWithLayouts(t, topology.SlotCount, []topology.Layout{layout})
+	upgraded := *cluster.Nodes[0].GetTopology()
+	upgraded.ClusterVersion, upgraded.Version = version.V6, upgraded.Version+1
+	for _, node := range cluster.Nodes {
+		node.Topology.Store(&upgraded)
+	}
+	response.Result.Status = command.StatusConditionFailed
+	cluster.Nodes[0].Intercept(func(*command.Request, func() *command.Response) *command.Response { return new(response) })
+	return cluster.Nodes[0]
+}
+
+// A load balancer can deliver an earlier call after a promotion, on a new connection.
+func TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply(t *testing.T) {
+	t.Parallel()
+	const withID, withToken = "\nIdempotency-Key: id", "\nIdempotency-Key: id\nTwinkv-If-Recovery-Token: 100000000"
+	twoSites, oneSite := topology.Layout{1, 2, 3, 4}, topology.Layout{1, 2}
+	abortedAttempt := command.Result{HasAbortedAttempt: true}
+	for name, test := range map[string]struct {
+		layout           topology.Layout
+		response         command.Response
+		headers          string
+		expectedOutcome  client.Outcome
+		isCallNotApplied bool
+	}{
+		"async":                       {twoSites, command.Response{}, withID, client.OutcomeUnknown, true},
+		"async with a token":          {twoSites, command.Response{}, withToken, client.OutcomeNotApplied, false},
+		"async without a request ID":  {twoSites, command.Response{}, "", client.OutcomeNotApplied, false},
+		"both sites":                  {twoSites, command.Response{BothSites: true}, withID, client.OutcomeNotApplied, false},
+		"one site":                    {oneSite, command.Response{}, withID, client.OutcomeNotApplied, false},
+		"revivable":                   {oneSite, command.Response{MayBeRevived: true}, withToken, client.OutcomeUnknown, true},
+		"aborted attempt":             {twoSites, command.Response{Result: abortedAttempt}, withID, client.OutcomeUnknown, false},
+		"aborted attempt in one site": {oneSite, command.Response{Result: abortedAttempt}, withID, client.OutcomeNotApplied, false},
+		"revivable aborted attempt":   {oneSite, command.Response{Result: abortedAttempt, MayBeRevived: true}, "", client.OutcomeUnknown, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startRejectingCluster(t, test.layout, test.response)
+			failure := readFailure(t, sendRaw(t, node, "PUT /v1/kv/a\nIf-None-Match: *"+test.headers, ""), http.StatusPreconditionFailed)
+			require.Equal(t, test.expectedOutcome, failure.Outcome)
+			require.Equal(t, test.isCallNotApplied, failure.CallNotApplied)
+		})
+	}
+}
+
+func TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
+	t.Parallel()
+	node := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
+	connection, err := rpc.Endpoints{}.Dial(node.Addresses.GRPC)
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = twinkvv1.NewKVClient(connection).Put(t.Context(), &twinkvv1.PutRequest{Key: []byte("a"), IfAbsent: true, RequestId: []byte("id")})
+	details := status.Convert(err).Details()
+	require.Len(t, details, 1)
+	require.EqualValues(t, client.OutcomeUnknown, details[0].(*twinkvv1.Error).Outcome)
+	require.True(t, details[0].(*twinkvv1.Error).CallNotApplied)
+}
