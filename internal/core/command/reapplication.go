@@ -114,7 +114,8 @@ const (
 	ReapplyForce
 	// ReapplyDiscard resolves that conflict without a write. It needs only the fields of GetID, and Resolution.
 	ReapplyDiscard
-	// ReapplyCheckPart is the dry run of the prepare of a part. It waits for a retained intent of that part.
+	// ReapplyCheckPart is the dry run of the prepare of a part. It waits for a retained intent of that part. A WithheldStatus of
+	// StatusPartsMissing says that the home is not asked, so that the part itself may have StatusRetried.
 	ReapplyCheckPart
 	// ReapplyListParts adds a multi-tag transaction to the work list of its home, with the Writes of all shards, unless it is
 	// present. WithheldStatus and FirstWriteIndex are its conflict. With IsTentative a later run may still execute it.

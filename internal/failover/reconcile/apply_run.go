@@ -254,6 +254,9 @@ func (r *applyRun) checkParts(transactions []*multiTagTransaction) error {
 				continue
 			}
 			check := m.makePartCommand(index, command.ReapplyCheckPart)
+			if !m.canAskHome() {
+				check.WithheldStatus = command.StatusPartsMissing
+			}
 			if check.IsDryRun, check.Writes = true, omitValues(check.Writes); r.window.isDryRun {
 				r.outlines[part.Shard].getGroup().previewedKeys.markWrites(&check)
 			}
@@ -280,7 +283,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	for _, m := range transactions {
 		conflict, err := r.findRetriedDependency(m)
 		if err == nil && conflict.status == 0 && (m.isWhollyPresent() || m.hasNoAbsentWrite()) {
-			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome()) && !r.window.isDryRun {
+			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome() || m.isWhollyPresent()) && !r.window.isDryRun {
 				confirmations = append(confirmations, m.makeConfirmation())
 			}
 			continue

@@ -200,9 +200,25 @@ func (m *multiTagTransaction) isPresent(index int) bool {
 	return m.parts[index].isRetained || m.getCheck(index).Status == command.StatusPartRecovered
 }
 
-// isWhollyPresent reports whether the home knows of an execution of m.
+// canAskHome reports whether the exports have a part of the home that the promotion has not retained.
+func (m *multiTagTransaction) canAskHome() bool {
+	return m.parts[0].Part.IsHome() && !m.parts[0].isRetained
+}
+
+// isWhollyPresent reports whether the home knows of an execution of m, or else each shard with absent writes of a retry.
 func (m *multiTagTransaction) isWhollyPresent() bool {
-	return m.getCheck(0).Status == command.StatusApplied || m.getCheck(0).Status == command.StatusRetried
+	if m.canAskHome() {
+		return m.getCheck(0).Status == command.StatusApplied || m.getCheck(0).Status == command.StatusRetried
+	}
+	isRetried := false
+	for index, part := range m.parts {
+		if m.getCheck(index).Status == command.StatusRetried {
+			isRetried = true
+		} else if !m.isPresent(index) && part.CountWrites() > 0 {
+			return false
+		}
+	}
+	return isRetried
 }
 
 func (m *multiTagTransaction) countPresentParts() (count int) {

@@ -58,6 +58,9 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 			return command.Result{Status: command.StatusPresenceUnknown}, nil
 		}
 	}
+	if isRetried, err := t.findRetriedOrphan(part); isRetried || err != nil {
+		return command.Result{Status: command.StatusRetried}, err
+	}
 	found, err := t.findPartConflict(part)
 	if !found.isSet() {
 		found.status = command.StatusApplicable
@@ -77,6 +80,18 @@ func (t *Transaction) checkRetriedHome(part *command.Reapplication) (command.Res
 	default:
 		return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
 	}
+}
+
+// findRetriedOrphan reports whether a client's retry has written a part whose home the sender cannot ask, and no resolution can erase that.
+func (t *Transaction) findRetriedOrphan(part *command.Reapplication) (bool, error) {
+	if t.header.WithheldStatus != command.StatusPartsMissing || t.header.Part.IsHome() || t.header.Part.Fingerprint == 0 {
+		return false, nil
+	}
+	if dependency, err := t.checkEarlierConflicts(part); dependency.isSet() || err != nil {
+		return false, err
+	}
+	executions, err := t.listLaterExecutions(t.getRequest(part), listWrittenKeys(part))
+	return slices.ContainsFunc(executions, func(execution Execution) bool { return t.isRetry(execution) && !execution.IsRewound }), err
 }
 
 // isListed reports whether the work list has the conflict that a run has found for the transaction.

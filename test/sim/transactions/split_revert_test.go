@@ -3,15 +3,13 @@ package transactions
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // The revert removes the part that the promotion has kept, so the retry executes the whole transfer.
-func TestKnownIssueApplyListsSplitTransferThatRetryExecuted(t *testing.T) {
+func TestApplySkipsSplitTransferThatRetryExecuted(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		var transfer command.Request
 		target := d.createRevertTarget()
@@ -20,8 +18,7 @@ func TestKnownIssueApplyListsSplitTransferThatRetryExecuted(t *testing.T) {
 		d.commitRewind("", target)
 		require.Equal(t, command.StatusApplied, d.retryRequest(transfer).Result.Status)
 		d.requireBalances(70, 130)
-		reasons := d.applyExports()
+		require.Empty(t, d.applyExports())
 		d.requireBalances(70, 130)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }
