@@ -7,6 +7,7 @@
 **Cause.** Only a recorded transaction of the history was a command, and only a command is looked up by its request ID or closes its own conflict.
 
 **Fix.** The list of changes marks a command of one write, and has the kind of its condition. A unit of one such command is a command. Several that wrote one key within an epoch are still one unit, because the earlier values are not stored.
+Such a unit is skipped if the last retry is that of its last write, and the shard then stores the request IDs of the others (`TestSuccessfulRetryOfMergedPutIsSkipped`).
 
 **Test.** `TestSuccessfulRetryOfRemovedPutIsSkipped`, and the comparison of the exports in `TestRandomCommandsReturnWithKeysOfOldSite`.
 

@@ -77,6 +77,8 @@ type Transaction struct {
 	presence presence
 	// lastRetry is the result of findLastRetry.
 	lastRetry base.Version
+	// replacedRequests is a result of findRetriedUnit.
+	replacedRequests []command.RequestRecord
 	// hasOriginalResult is set if the shard remembers the exported result, so the keys may have the transaction.
 	hasOriginalResult bool
 	// sums are the results of computeSums for the last validated part.
@@ -181,6 +183,11 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 	}
 	if err := t.extendVerdict(part); err != nil || !isLast {
 		return command.Result{}, false, err
+	}
+	if part == t.header && t.Verdict.conflict.status == command.StatusRequestIDReused && !t.Verdict.isPresent {
+		if t.Verdict.isPresent, err = t.findRetriedUnit(part); err != nil {
+			return command.Result{}, false, err
+		}
 	}
 	if v := &t.Verdict; t.header.WithheldStatus != 0 && !v.isRepeated() && !slices.Contains(finalStatuses, v.conflict.status) {
 		v.conflict, v.ruleIndex = conflict{status: t.header.WithheldStatus}, 0
@@ -414,6 +421,12 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		t.recordInstallation(part)
 		for index := range part.Writes {
 			t.storeMarks(&part.Writes[index])
+		}
+	} else if len(t.replacedRequests) > 0 {
+		requests := *part
+		requests.Writes, requests.Requests = nil, t.replacedRequests
+		if err := t.shard.InstallContents(&requests, t.describeInstallation(&requests)); err != nil {
+			return err
 		}
 	}
 	t.updateOverlaps(part, overlaps)

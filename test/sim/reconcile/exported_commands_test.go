@@ -7,12 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/version"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -37,20 +35,24 @@ func TestSuccessfulRetryOfRemovedPutIsSkipped(t *testing.T) {
 }
 
 // The history has only the last value of an epoch, so both puts are one exported transaction.
-func TestKnownIssueSuccessfulRetryOfMergedPutIsConflict(t *testing.T) {
+func TestSuccessfulRetryOfMergedPutIsSkipped(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
 		s.CreateSnapshot(time.Minute)
 		enterMaintenance(s)
-		s.CommitTransaction(s.MakePut("single0", 0))
+		first := s.CommitTransaction(s.MakePut("single0", 0))
 		last := s.CommitTransaction(s.MakePut("single0", 0))
 		s.RunFor(100 * time.Millisecond)
 		file := exportRemoval(s)
 		s.ResumeWrites()
 		require.False(t, s.RetryTransaction(last).Replayed)
 		contents := s.ReadContents()
-		reasons := s.ApplyExport(file)
+		preview, err := s.TryApply(file, true)
+		require.NoError(t, err)
+		require.Empty(t, preview.Conflicts)
+		require.Empty(t, s.ApplyExport(file))
+		require.True(t, s.RetryTransaction(first).Replayed)
+		require.Empty(t, s.ApplyExport(file))
 		require.Equal(t, contents, s.ReadContents())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
 	})
 }
 
