@@ -63,6 +63,8 @@ func compareIDs(a, b ConflictID) int {
 type WorkItem struct {
 	Shard base.ShardID
 	reapply.WorkItem
+	// rankGeneration, unless it is zero, replaces ID.Generation in compareRanks.
+	rankGeneration base.Generation
 }
 
 // GetID returns the name of the conflict.
@@ -135,7 +137,7 @@ func (l *WorkList) VisitItems(visit func(WorkItem)) error {
 				if err != nil {
 					return fmt.Errorf("shard=%d: %w", shard, err)
 				}
-				visit(WorkItem{shard, item})
+				visit(WorkItem{Shard: shard, WorkItem: item})
 			}
 			if page.HasMore {
 				limit := min(4*reads[index].Query.Limit, command.MaxPageItemCount)
@@ -154,30 +156,11 @@ func (l *WorkList) ListItems(isSelected func(*WorkItem) bool) (items []WorkItem,
 			items = append(items, item)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(items, func(a, b WorkItem) int { return cmp.Compare(a.Shard, b.Shard) })
-	return orderAcrossShards(items), err
-}
-
-// orderAcrossShards takes items in the order of compareIDs. If one has several tags, it sorts them as apply has ranked them.
-func orderAcrossShards(items []WorkItem) []WorkItem {
-	if !slices.ContainsFunc(items, func(item WorkItem) bool { return item.ID.Sequence != 0 }) {
-		return items
-	}
-	var previous *WorkItem
-	for index := range items {
-		if item := &items[index]; item.ID.Sequence == 0 {
-			if previous != nil && previous.Shard == item.Shard && compareRanks(item, previous) < 0 { // Another run has listed it.
-				item.Epoch, item.Rank = previous.Epoch, previous.Rank
-			}
-			previous = item
-		}
-	}
-	slices.SortStableFunc(items, func(a, b WorkItem) int { return compareRanks(&a, &b) })
-	return items
-}
-
-func compareRanks(a, b *WorkItem) int {
-	return cmp.Or(cmp.Compare(a.ID.Generation, b.ID.Generation), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Rank, b.Rank))
+	return l.orderAcrossShards(items)
 }
 
 // FindItems returns the item of each distinct element of ids, in the order in which to resolve them.
@@ -198,7 +181,10 @@ func (l *WorkList) FindItems(ids []ConflictID) ([]WorkItem, error) {
 		items[index].Shard = ids[index].Shard
 		items[index].WorkItem, err = reapply.DecodeWorkItem(pages[index].Items[0].Key, pages[index].Items[0].Value)
 	}
-	return orderAcrossShards(items), err
+	if err != nil {
+		return nil, err
+	}
+	return l.orderAcrossShards(items)
 }
 
 // CountConflicts returns one element for each promotion with an item.
@@ -270,6 +256,16 @@ func (w *WorkItem) decodePart(page command.Page) (*command.Reapplication, error)
 // VisitTransactions visits the transaction of each element of items, in order, or nil for a resolved one. It has about
 // maxWindowSize bytes in memory.
 func (l *WorkList) VisitTransactions(items []WorkItem, visit func(*WorkItem, *Transaction) error) error {
+	return l.visitTransactionsOrLosses(items, func(item *WorkItem, t *Transaction, loss error) error {
+		if loss != nil {
+			return loss
+		}
+		return visit(item, t)
+	})
+}
+
+// visitTransactionsOrLosses passes an ErrWritesLost to visit, with a nil transaction.
+func (l *WorkList) visitTransactionsOrLosses(items []WorkItem, visit func(*WorkItem, *Transaction, error) error) error {
 	for len(items) > 0 {
 		var reads []reapplier.Read
 		count := 0
@@ -286,8 +282,8 @@ func (l *WorkList) VisitTransactions(items []WorkItem, visit func(*WorkItem, *Tr
 				transaction, err = l.makeTransaction(&items[index], pages[0])
 				pages = pages[1:]
 			}
-			if err == nil {
-				err = visit(&items[index], transaction)
+			if err == nil || errors.Is(err, ErrWritesLost) {
+				err = visit(&items[index], transaction, err)
 			}
 		}
 		if items = items[count:]; err != nil {

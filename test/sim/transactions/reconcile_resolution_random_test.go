@@ -11,6 +11,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/test/sim"
@@ -65,6 +66,23 @@ func TestRandomResolutionsAroundRetries(t *testing.T) {
 	}
 }
 
+// applyFirstTransactions runs an apply without the export of the disks, or one that is interrupted. It ranks conflicts unlike a later run.
+func (d *disaster) applyFirstTransactions() {
+	if len(d.removed) > 0 && d.DrawChance(0.5) {
+		d.exports.ApplyExport(d.removed)
+		return
+	}
+	stepCount := 5 + d.Random.IntN(60)
+	d.exports.BeforeStep = func(*failoverpb.Request) bool {
+		stepCount--
+		return stepCount < 0
+	}
+	_, err := d.exports.TryApply(d.getExports(), false)
+	d.Logf("interrupted apply: %v", err)
+	d.exports.BeforeStep = nil
+	d.RunFor(time.Second)
+}
+
 func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss) {
 	d.putInitialGroupValues(1)
 	var expected map[string]string
@@ -98,6 +116,9 @@ func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLos
 	}
 	d.putInitialGroupValues(0.3)
 	retryRequests(0)
+	if d.DrawChance(0.5) {
+		d.applyFirstTransactions()
+	}
 	preview, err := d.exports.TryApply(d.getExports(), true)
 	require.NoError(d.t, err)
 	require.Len(d.t, d.applyExports(), len(preview.Conflicts), "the dry run")
