@@ -188,6 +188,8 @@ type Reapplication struct {
 	OverridesRejection bool
 	// IsRepair belongs to the ReapplyForce of a multi-tag transaction that has had StatusRetried. It executes only erased writes.
 	IsRepair bool
+	// FollowsDiscardedRewind belongs to the ReapplyForce of a revert. Its writes lead to its target only from the result of the discarded one.
+	FollowsDiscardedRewind bool
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -271,10 +273,10 @@ func (r *Reapplication) listVersions() [9]*base.Version {
 	}
 }
 
-func (r *Reapplication) listFlags() [10]*bool {
+func (r *Reapplication) listFlags() [11]*bool {
 	return [...]*bool{
 		&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection, &r.LacksRejections,
-		&r.IsRepair,
+		&r.IsRepair, &r.FollowsDiscardedRewind,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 )
@@ -126,6 +127,20 @@ func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members
 	return segments, err
 }
 
+// findEarlierRewinds returns the states of the restores and reverts that precede members in their shards. A revert has only the
+// keys that differed from its target after those, so it depends on them even without a common key.
+func (l *WorkList) findEarlierRewinds(members []WorkItem) (map[reapply.ItemState]bool, error) {
+	membersByShard, states := map[base.ShardID]*WorkItem{}, map[reapply.ItemState]bool{}
+	for index := range members {
+		membersByShard[members[index].Shard] = &members[index]
+	}
+	return states, l.VisitItems(func(item WorkItem) {
+		if member := membersByShard[item.Shard]; member != nil && item.HasRewind && item.Generation == member.Generation && item.Version < member.Version {
+			states[item.State] = true
+		}
+	})
+}
+
 // applyRewind executes all members of the rewind at index, or gives each the outcome that prevents one.
 func (r *resolver) applyRewind(l *WorkList, rewinds rewindSequence, index int, members []WorkItem) error {
 	if err := r.sendCommands(); err != nil {
@@ -136,15 +151,19 @@ func (r *resolver) applyRewind(l *WorkList, rewinds rewindSequence, index int, m
 	}
 	rewind, commit, failure := rewinds[index], newRewindCommit(l.reapplier), OutcomePartsMissing
 	commit.isRefused = !rewind.isComplete()
-	err := l.VisitTransactions(members, func(item *WorkItem, t *Transaction) error {
-		if isDependent, err := r.unresolved.blocksTransaction(t); isDependent || err != nil {
+	earlierStates, err := l.findEarlierRewinds(members)
+	if err != nil {
+		return err
+	}
+	err = l.VisitTransactions(members, func(item *WorkItem, t *Transaction) error {
+		if isDependent, err := r.unresolved.blocksTransaction(t); isDependent || earlierStates[reapply.ItemOpen] || err != nil {
 			commit.isRefused, failure = true, OutcomeEarlierOpen
 			return err
 		} else if commit.isRefused {
 			return nil
 		}
 		rewind.completeMarkers(t)
-		t.Action, t.Resolution = r.action, r.resolution
+		t.Action, t.Resolution, t.FollowsDiscardedRewind = r.action, r.resolution, earlierStates[reapply.ItemDiscarded]
 		return commit.stageMember(&r.window, r.getGroup(item.Shard), t, func(result command.Result) error {
 			outcome, err := r.convertToOutcome(item, result)
 			if failure = outcome; err == nil && !commit.isRefused {

@@ -38,6 +38,7 @@ func (s *reapplyShard) listRevertRewinds(
 			rewind = *records[startIndex].Rewind
 		case s.handle.pins.findPin(generation) >= 0: // The promotion was of version.V6, so all that has returned has its PastEpochs.
 			rewind.Generation, rewind.EndVersion, rewind.IsInexact = generation, installation.Version+1, !original.IsExactRevertEnd()
+			rewind.IsInexact = rewind.IsInexact || installation.Header != nil && installation.Header.FollowsDiscardedRewind
 		case end.IsResolvedEnd():
 			rewind.Generation, rewind.EndVersion, rewind.IsInexact = cmp.Or(generation, installation.Header.Generation), installation.Version+1, true
 			rewind.End = s.batch.epoch + 1

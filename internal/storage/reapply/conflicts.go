@@ -122,6 +122,7 @@ func (t *Transaction) checkRequests(part *command.Reapplication) (conflict, erro
 		// A retry since the promotion has a higher version. Any other success is the old site's, and was retained or put back.
 		isOriginal := first.Result.Status == command.StatusApplied && first.Result.Version != 0 && first.Result.Version <= request.Result.Version
 		isOriginal = isOriginal || first.PastEpochs.Precedes(request.PastEpochs, t.header.Generation)
+		isOriginal = isOriginal || t.finishedVersion != 0 && first.Result.Version == t.finishedVersion
 		if isFound, err := t.findLaterMark(request.RequestID, markLaterRejection); isFound || err != nil {
 			return conflict{status: command.StatusRequestIDReused}, err
 		}

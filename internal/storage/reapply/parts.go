@@ -22,6 +22,9 @@ const (
 	// markRetried: the key is such an ID of a transaction whose request has had another execution. Payload is the
 	// version of a client's retry whose writes a resolution may erase, and otherwise zero.
 	markRetried keyMark = "\x16"
+	// finishedSuffix ends the ID of the record of a request whose retained intent an export has confirmed. Its key is the fingerprint,
+	// Transaction is the version of the writes, and Payload is the one that they had in the old site.
+	finishedSuffix = "\x19"
 )
 
 // makeAttemptKey includes the home, because a command.TransactionID is unique only there.
@@ -253,7 +256,24 @@ func (t *Transaction) confirmRecovery() error {
 		return err
 	}
 	t.records.storeKeyRecord(key, recoveredSuffix, Record{Transaction: record.Transaction, Payload: 1, IsPermanent: true})
+	finished := Record{Transaction: record.Transaction, Payload: uint64(t.header.Version), IsPermanent: true}
+	t.records.storeKeyRecord(codec.AppendUint64(nil, t.getRequest(t.header).Fingerprint), finishedSuffix, finished)
 	return nil
+}
+
+// restoreOldVersion gives the execution by a confirmed intent its version in the old site. With the one of the promoted site, it would
+// count as a retry of each later execution of the request, which a revert permits.
+func (t *Transaction) restoreOldVersion(part *command.Reapplication, executions []Execution) error {
+	if len(executions) == 0 || !t.header.IsMultiTag() {
+		return nil
+	}
+	finished, isFound, err := t.records.loadKeyRecord(codec.AppendUint64(nil, t.getRequest(part).Fingerprint), finishedSuffix)
+	for index := range executions {
+		if isFound && executions[index].Version == finished.Transaction && base.Version(finished.Payload) < t.header.Version {
+			executions[index].Version, t.finishedVersion, t.retries.HasSuccess = base.Version(finished.Payload), finished.Transaction, false
+		}
+	}
+	return err
 }
 
 // listParts returns the decision of the home, which is the conflict of the header unless it has had another.

@@ -1,6 +1,8 @@
 package reapply
 
 import (
+	"cmp"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 )
@@ -81,7 +83,7 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	}
 	coverage := t.shard.DescribeCoverage(t.header.Generation)
 	executions, err := t.listExecutions(part)
-	if err != nil {
+	if err := cmp.Or(err, t.restoreOldVersion(part, executions)); err != nil {
 		return err
 	}
 	if t.presence, t.lastRetry = presenceAbsent, 0; t.hasRequestRecord(part) {

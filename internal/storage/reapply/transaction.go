@@ -77,6 +77,8 @@ type Transaction struct {
 	presence presence
 	// lastRetry is the result of findLastRetry.
 	lastRetry base.Version
+	// finishedVersion is zero, or the version that restoreOldVersion has replaced.
+	finishedVersion base.Version
 	// replacedRequests is a result of findRetriedUnit.
 	replacedRequests []command.RequestRecord
 	// hasOriginalResult is set if the shard remembers the exported result, so the keys may have the transaction.

@@ -3,12 +3,15 @@ package transactions
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 )
@@ -212,5 +215,94 @@ func TestResolutionOmitsAdditionThatRetriedPutReplaced(t *testing.T) {
 		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
 		require.Empty(d.t, d.listOpenItems())
 		d.requireBalances(100, 1055, 100)
+	})
+}
+
+// The promoted site finishes the first execution from its intents, and gives it a version above that of the second.
+func TestSecondExecutionOfFinishedTransferReturns(t *testing.T) {
+	for _, hasConflict := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasConflict=", hasConflict), func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				target := d.createRevertTarget()
+				transfer := d.startTransfer(0, 1, 10)
+				d.requireApplied(transfer)
+				dropTransactions(d, promotion.PromoteOptions{}, func() {
+					d.RunFor(time.Second)
+					d.commitRewind("", target)
+					require.False(t, d.retryRequest(transfer.request).Result.Replayed)
+					d.RunFor(time.Second)
+				})
+				d.requireBalances(90, 110)
+				require.Equal(t, 2, strings.Count(string(d.dropped), `"shard_count":2`), "the export has both executions")
+				if hasConflict {
+					d.commitWrites(d.makeNote(1, "unrelated", "1"))
+				}
+				require.Equal(t, hasConflict, len(d.applyExports()) > 0)
+				d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+				require.Empty(t, d.listOpenItems())
+				d.requireRetries([]command.Request{transfer.request}, true)
+				d.requireBalances(90, 110)
+			})
+		})
+	}
+}
+
+// The retained revert removes the payment. The first dropped one brings it back, so the second has no write of its key.
+func TestRevertDependsOnEarlierRevert(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		withoutPayment := d.createRevertTarget()
+		payment := d.commitWrites(d.makeAddition(1, 10))
+		withPayment := d.createRevertTarget()
+		d.commitRewind("", withoutPayment)
+		d.RunFor(3 * time.Second)
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitRewind("", withPayment)
+			d.commitWrites(d.makePut(2, 5))
+			d.commitRewind("", withPayment)
+		})
+		d.commitWrites(d.makeNote(1, "unrelated", "1"))
+		d.applyExports()
+		var first, second []reconcile.WorkItem
+		for _, item := range d.listOpenItems() {
+			if slices.ContainsFunc(first, func(other reconcile.WorkItem) bool { return other.Shard == item.Shard }) && item.HasRewind {
+				second = append(second, item)
+			} else if item.HasRewind {
+				first = append(first, item)
+			}
+		}
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeEarlierOpen}, slices.Compact(d.resolveItems(command.ReapplyForce, second...)))
+		d.resolveItems(command.ReapplyDiscard, first...)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, slices.Compact(d.resolveItems(command.ReapplyForce, second...)))
+		d.requireBalances(100, 100, 100)
+		require.Equal(t, command.StatusPartlyReverted, d.retryRequest(payment).Result.Status)
+	})
+}
+
+// A run that starts with a funded counter ranks its transfers unlike the interrupted one.
+func TestResolutionOrdersConflictsOfTwoRuns(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		const stepCount = 12
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			for step := range int64(stepCount) {
+				for range 3 {
+					d.commitTransfer(0, 3, 1)
+				}
+				d.commitWrites(d.makeAddition(3, -1), d.makePut(1, 1000+step))
+			}
+		})
+		d.commitWrites(d.makePut(1, 7))
+		d.exports.BeforeStep = func(*failoverpb.Request) bool {
+			value, _ := d.readLeaderBalance(3)
+			balance, _ := strconv.Atoi(value)
+			return balance >= 2*stepCount
+		}
+		_, err := d.exports.TryApply(d.getExports(), false)
+		require.Error(t, err)
+		d.exports.BeforeStep = nil
+		d.RunFor(time.Second)
+		require.Len(t, d.applyExports(), stepCount)
+		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Empty(t, d.listOpenItems())
+		require.Equal(t, fmt.Sprint(1000+stepCount-1), d.readNote(1, "balance"))
 	})
 }
