@@ -7,5 +7,4 @@
 - **Fix.** A step carries each intermediate value itself, so it refers only to the last value of a key in an epoch, which every history has. Keeping more values on the lagging replica would not have covered a leader of version 6 with a follower of version 5.
   `dr reconcile removed` names the shards whose removal a salvage has ended, and exits with 1.
 - **Cost.** The log of a removal has those values once more.
-- **Two exports** of such a promotion can divide the writes differently if they come from different replicas, because a history of version 5 merges puts that one of version 6 records separately.
 - **Tests.** `TestReplicaThatLagsAtFinalizationStoresShortValue`, `TestReplicasOfDifferentHistoryVersionsStoreSameRemovedValues`, which no longer accepts a follower that lacks a value, and `TestSalvageAbandonsRemoval`.

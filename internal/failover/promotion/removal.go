@@ -91,6 +91,12 @@ func (r *removalReader) getPageSize() uint64 {
 // canDeferExport reports whether the export can follow the plan.
 func (r *removalReader) canDeferExport() bool { return !r.options.DryRun && r.options.Exports != nil }
 
+// mayHaveDifferentHistories reports whether the generation has begun below version.V6. Each replica divides its history by the version
+// under which it has applied an entry. The position of a shard is valid for only one division, so every export must be of the stored one.
+func (r *removalReader) mayHaveDifferentHistories() bool {
+	return r.view.Settings.FeedVersion6Epoch == 0
+}
+
 func (r *removalReader) hasReachedLimit() bool {
 	return r.canDeferExport() && r.totalSize >= failoverpb.SurveyPageCount*r.getPageSize()
 }
@@ -147,7 +153,11 @@ func (r *removalReader) attemptExport(removals []*shardRemoval) error {
 	}
 	defer export.Close()
 	r.export, r.summary.ExportPath = export, export.GetPath()
-	if err := r.readRemovals(removals); err != nil || len(r.summary.LargeShards) > 0 {
+	isDeferred := r.canDeferExport() && r.mayHaveDifferentHistories()
+	if isDeferred {
+		r.export = nil
+	}
+	if err := r.readRemovals(removals); err != nil || isDeferred || len(r.summary.LargeShards) > 0 {
 		r.mustRestart = false
 		return err
 	}
