@@ -116,9 +116,9 @@ func (t *Transaction) limitVersions(limit base.Version) {
 	})
 }
 
-// maxCommandSize holds any client's transaction with the versions, expiry times and sums that an export adds. It is within
-// the size limit of a gRPC request.
-const maxCommandSize = command.MaxRequestSize + 240<<10
+// maxCommandSize holds any client's transaction with the versions, expiry times and sums that an export adds to each of its
+// command.MaxExportedWriteCount writes and conditions.
+const maxCommandSize = command.MaxRequestSize + 80*command.MaxExportedWriteCount
 
 // A part of a larger transaction ends once it reaches minPartSize. Each write and request ID counts as at least minPartItemSize.
 const (

@@ -2,6 +2,7 @@ package transactions
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -373,4 +374,26 @@ func TestFundedCounterNeedsNoOrder(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The sums and the versions add about 10% to the largest request.
+func TestLargestAdditionsAndConditionsReturn(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		makeKey := func(kind string, index int) []byte { return d.makeKey(0, fmt.Sprintf("%s%0188d", kind, index)) }
+		var update command.Command
+		for index := range command.MaxAdditionCount {
+			update.Writes = append(update.Writes, command.Write{Key: makeKey("a", index), Add: &command.Addition{Amount: 1e17, Min: math.MinInt64, Max: math.MaxInt64}})
+			update.Conditions = append(update.Conditions, command.Condition{Key: makeKey("c", index)})
+		}
+		request := d.makeRequest(update)
+		require.InDelta(t, command.MaxRequestSize-50_000, len(request.Command), 50_000)
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			require.Equal(t, command.StatusApplied, d.retryRequest(request).Result.Status)
+			d.RunFor(time.Second)
+		})
+		d.commitWrites(command.Write{Key: makeKey("a", 0), Value: []byte("1")})
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonKeyChanged}, d.applyExports())
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+		require.Equal(t, "100000000000000001", string(d.readKey(0, makeKey("a", 0)).Value))
+	})
 }
