@@ -16,7 +16,7 @@ so two transactions had one version, and therefore one conflict ID. The shard to
 - `resolve --apply` refuses before any change if an item has neither a key nor a request ID. Later items may build on the erased writes, so it refuses the whole command.
 - A rerun restores an emptied item. It reopens one that an operator has applied while it was empty, and corrects the write count of a discarded one.
 
-**Limits.** A rerun stores only a transaction that fits one command, as after a salvage. A larger emptied one must be repeated from the export, and discarded (`TestKnownIssueRerunLeavesLargeConflictEmpty`).
+**Large conflicts.** A rerun reads the item of each decided transaction that exceeds one command, and stores an emptied one again with a job (`TestRerunRestoresLargeEmptiedConflict`).
 The end of a removal that is itself a conflict looks like an emptied item, so it needs `--discard`, unless its reason is `progress_lost`.
 
 **Tests.** `TestLastRemovedConflictKeepsItsWrites` and `TestRerunRestoresConflictThatVersion5HasEmptied`. The random drill never wrote a key of the last removed payment, and did not compare

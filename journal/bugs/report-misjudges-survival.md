@@ -20,7 +20,7 @@ The survey now reports the shards that have none, and no unapplied step, as `tra
 On real processes, a crash during a burst of 6,000 payments in 16 shards left no shard settled: in six disasters, the rule misjudged no payment, and left 93 to 97% undecided.
 
 An earlier attempt can commit only if its home has its prepare, and only the home has the request ID. So each unsettled shard now lists the request IDs of its own intents and unapplied prepares, and any other request with a dropped part is absent
-(`TestReportDecidesTransferBesideOpenAttempt`). A node lists at most 64 KiB, which bounds the plan.
+(`TestReportDecidesTransferBesideOpenAttempt`). A node lists at most 64 KiB, which bounds the plan. In six more of those disasters, the rule misjudged no payment, and left 45 to 63% undecided.
 
 ## Programs with the first rule
 

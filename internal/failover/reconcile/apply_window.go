@@ -134,11 +134,16 @@ func (w *applyWindow) queueTransaction(group *shardGroup, t *Transaction, handle
 	switch {
 	case t.fitsOneCommand():
 		return w.queueReapplication(group, t, t.Reapplication, checkResult)
-	case t.IsDryRun || !t.IsResolution() && t.Version <= group.outline.progress.Position:
+	case t.IsDryRun:
 		return w.queueDryRuns(group, t, checkResult)
-	default:
-		return w.queueJob(group, t, checkResult)
+	case !t.IsResolution() && t.Version <= group.outline.progress.Position:
+		if isErased, err := w.findErasedItem(t); err != nil {
+			return err
+		} else if !isErased {
+			return w.queueDryRuns(group, t, checkResult)
+		}
 	}
+	return w.queueJob(group, t, checkResult)
 }
 
 // queueReapplication takes the whole of t, or a part of its dry run.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/failover/reapplier"
 	"github.com/puvela/twinkv/internal/storage/reapply"
 )
 
@@ -33,6 +34,19 @@ func omitRepeatedEnds(transactions TransactionSequence) TransactionSequence {
 			return isRepeated || yield(t, nil)
 		})
 	}
+}
+
+// findErasedItem reports whether the work list has the decided transaction t without its writes. A job then stores them again.
+func (w *applyWindow) findErasedItem(t *Transaction) (bool, error) {
+	if !t.IsDecision() || t.IsTentative {
+		return false, nil
+	}
+	pages, err := w.reapplier.ReadPages([]reapplier.Read{makeWorkRead(t.Shard, reapply.MakeItemKey(t.GetID()), nil, 1, maxItemSize)})
+	if err != nil || len(pages[0].Items) == 0 {
+		return false, err
+	}
+	item, err := reapply.DecodeWorkItem(pages[0].Items[0].Key, pages[0].Items[0].Value)
+	return item.IsErased(), err
 }
 
 // checkEmptyItems precedes any execution, because the later items of a shard may build on the erased writes. No release has

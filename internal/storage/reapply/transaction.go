@@ -179,6 +179,10 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 	switch position := t.progress.Position; {
 	case t.header.After > position:
 		return command.Result{Status: command.StatusOutOfOrder, Version: position}, true, nil
+	case t.restoresErasedItem(part):
+		t.Verdict.conflict = conflict{t.item.Status, t.item.WriteIndex}
+		t.Verdict.contents.AddPart(part)
+		return command.Result{}, false, nil
 	case t.header.Version <= position:
 		result, err = t.repeatDecision(part, isLast)
 		return result, true, err
@@ -344,7 +348,7 @@ func (t *Transaction) installValidatedPart(part *command.Reapplication, isLast b
 			t.shard.RecordRewindEnds(part.Requests)
 		}
 		return err
-	case t.header.WithheldStatus != 0:
+	case t.header.WithheldStatus != 0, t.restoresErasedItem(part):
 		t.storeWorkPart(part, isLast)
 		return nil
 	}

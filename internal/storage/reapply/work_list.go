@@ -197,6 +197,17 @@ func (w *WorkItem) wasResolvedWithoutWrites() bool {
 	return w.Resolution != command.Resolution{} && w.PartCount == 1 && w.Size == 0
 }
 
+// IsErased reports whether w may be a conflict whose writes an apply of version.V5 has erased, and that nobody has discarded.
+func (w *WorkItem) IsErased() bool {
+	isUnresolved := w.State == ItemOpen || w.State == ItemApplied && w.wasResolvedWithoutWrites()
+	return isUnresolved && w.PartCount == 1 && w.Size == 0 && w.Status != command.StatusProgressLost
+}
+
+// restoresErasedItem reports whether t is a job that only stores the writes of its decided conflict again.
+func (t *Transaction) restoresErasedItem(part *command.Reapplication) bool {
+	return part != t.header && t.header.IsDecision() && !t.header.IsTentative && t.header.Version <= t.progress.Position && t.item.IsErased()
+}
+
 // correctEmptyResolution takes a part with the writes that the item lacked at its resolution. An execution has then written none
 // of them, so the item counts as absent. A discard stands, and gets their count if canStore is set.
 func (t *Transaction) correctEmptyResolution(part *command.Reapplication, canStore bool) {

@@ -8,12 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -278,7 +276,7 @@ func TestTransactionThatWasDeletedFromFileIsListed(t *testing.T) {
 }
 
 // An apply of version.V5 has replaced the writes of the conflict by the empty end of its removal.
-func TestKnownIssueRerunLeavesLargeConflictEmpty(t *testing.T) {
+func TestRerunRestoresLargeEmptiedConflict(t *testing.T) {
 	runLargeTransactionTest(t, func(s *simtest.ReconciledShard, file []byte) {
 		s.ResumeWrites()
 		s.CommitTransaction(s.MakePut("large0/0", 10))
@@ -297,7 +295,12 @@ func TestKnownIssueRerunLeavesLargeConflictEmpty(t *testing.T) {
 		s.RetryTransaction(&sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendReapplication(nil, &end)}})
 		require.Zero(t, getConflict().WriteCount)
 		require.Len(t, s.ApplyExport(file), 1)
-		writeCount := getConflict().WriteCount
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, largeKeyCount, writeCount) })
+		require.Equal(t, largeKeyCount, getConflict().WriteCount)
+		list, err := reconcile.OpenWorkList(s.NewCoordinator(nil), s.ReadPlan(), s.WaitForLeaders)
+		require.NoError(t, err)
+		resolved, err := list.Resolve([]reconcile.WorkItem{getConflict()}, command.ReapplyForce, command.Resolution{Actor: "test", Reason: "checked"})
+		require.NoError(t, err)
+		require.Equal(t, reconcile.OutcomeApplied, resolved[0].Outcome)
+		require.Empty(t, s.ApplyExport(file))
 	})
 }
