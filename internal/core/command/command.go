@@ -169,6 +169,8 @@ const (
 	// StatusWriteObsolete means that a resolution must omit the key of the write at FailedCondition, and nothing was written. A
 	// client's retry has performed that write, or a later one that replaces it.
 	StatusWriteObsolete Status = 50
+	// StatusRetriedDependent is StatusRetried for a home whose write at FailedCondition has StatusDependent.
+	StatusRetriedDependent Status = 51
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -283,7 +283,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	for _, m := range transactions {
 		conflict, err := r.findRetriedDependency(m)
 		if err == nil && conflict.status == 0 && (m.isWhollyPresent() || m.hasNoAbsentWrite()) {
-			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome() || m.isWhollyPresent()) && !r.window.isDryRun {
+			if r.window.summary.SkippedCount++; r.needsConfirmation(m) {
 				confirmations = append(confirmations, m.makeConfirmation())
 			}
 			continue
@@ -351,14 +351,26 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 	return queues
 }
 
+// needsConfirmation takes a transaction that is present. A confirmation is final, so that of a retry waits for a run which can check
+// the dependencies of all parts.
+func (r *applyRun) needsConfirmation(m *multiTagTransaction) bool {
+	if r.window.isDryRun || m.countPresentParts() > 0 {
+		return !r.window.isDryRun
+	}
+	if m.isRetried() {
+		return r.findWithheldReason(m) == ""
+	}
+	return m.parts[0].Part.IsHome() || m.isWhollyPresent()
+}
+
 // findRetriedDependency finds a part of a retried transaction that the resolution of an earlier conflict may erase.
 func (r *applyRun) findRetriedDependency(m *multiTagTransaction) (multiTagConflict, error) {
-	if m.getCheck(0).Status != command.StatusRetried || r.findWithheldReason(m) != "" || m.countPresentParts() > 0 {
+	if !m.isRetried() || r.findWithheldReason(m) != "" || m.countPresentParts() > 0 {
 		return multiTagConflict{}, nil
 	}
 	for index, part := range m.parts {
-		if check := m.getCheck(index); check.Status == command.StatusDependent {
-			return multiTagConflict{status: check.Status, partIndex: index, writeIndex: check.FailedCondition}, nil
+		if check := m.getCheck(index); check.Status == command.StatusDependent || check.Status == command.StatusRetriedDependent {
+			return multiTagConflict{status: command.StatusDependent, partIndex: index, writeIndex: check.FailedCondition}, nil
 		}
 		if isBlocked, err := r.outlines[part.Shard].getGroup().conflicts.blocksTransaction(part); isBlocked && r.window.isDryRun || err != nil {
 			return multiTagConflict{status: command.StatusDependent, partIndex: index}, err

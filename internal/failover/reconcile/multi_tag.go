@@ -205,10 +205,15 @@ func (m *multiTagTransaction) canAskHome() bool {
 	return m.parts[0].Part.IsHome() && !m.parts[0].isRetained
 }
 
+// isRetried reports whether the home knows of an execution that may be a client's retry.
+func (m *multiTagTransaction) isRetried() bool {
+	return m.canAskHome() && (m.getCheck(0).Status == command.StatusRetried || m.getCheck(0).Status == command.StatusRetriedDependent)
+}
+
 // isWhollyPresent reports whether the home knows of an execution of m, or else each shard with absent writes of a retry.
 func (m *multiTagTransaction) isWhollyPresent() bool {
 	if m.canAskHome() {
-		return m.getCheck(0).Status == command.StatusApplied || m.getCheck(0).Status == command.StatusRetried
+		return m.getCheck(0).Status == command.StatusApplied || m.isRetried()
 	}
 	isRetried := false
 	for index, part := range m.parts {

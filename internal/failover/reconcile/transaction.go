@@ -120,6 +120,9 @@ func (t *Transaction) limitVersions(limit base.Version) {
 // command.MaxExportedWriteCount writes and conditions.
 const maxCommandSize = command.MaxRequestSize + 80*command.MaxExportedWriteCount
 
+// maxDivisibleSize replaces maxCommandSize for a transaction that can be a job.
+const maxDivisibleSize = command.MaxRequestSize + 240<<10
+
 // A part of a larger transaction ends once it reaches minPartSize. Each write and request ID counts as at least minPartItemSize.
 const (
 	minPartSize     = 1 << 20
@@ -143,8 +146,12 @@ func (t *Transaction) fitsOneCommand() bool {
 	if t.partSize != 0 && !t.IsCommand && !t.HasDelta() && t.EstimateResidentSize() > t.partSize {
 		return false
 	}
+	maxSize := maxDivisibleSize
+	if t.IsCommand {
+		maxSize = maxCommandSize
+	}
 	return t.Pieces == nil && max(t.CountWrites(), len(t.Requests)) <= command.MaxOperationCount && len(t.Writes) <= command.MaxExportedWriteCount &&
-		(t.EstimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxCommandSize)
+		(t.EstimateResidentSize() <= command.MaxRequestSize || len(command.AppendReapplication(nil, &t.Reapplication)) <= maxSize)
 }
 
 // EstimateResidentSize exceeds the encoded size of t.Writes and t.Requests.

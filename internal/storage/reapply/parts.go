@@ -73,7 +73,7 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 	return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
 }
 
-// checkRetriedHome is CheckPart for the home of a transaction with command.StatusRetried. Only a dependency is a conflict.
+// checkRetriedHome is CheckPart for the home of a transaction with command.StatusRetried.
 func (t *Transaction) checkRetriedHome(part *command.Reapplication) (command.Result, error) {
 	switch found, err := t.checkEarlierConflicts(part); {
 	case !found.isSet():
@@ -81,7 +81,7 @@ func (t *Transaction) checkRetriedHome(part *command.Reapplication) (command.Res
 	case t.isListed():
 		return t.describeItem(true), err
 	default:
-		return command.Result{Status: found.status, FailedCondition: found.writeIndex}, err
+		return command.Result{Status: command.StatusRetriedDependent, FailedCondition: found.writeIndex}, err
 	}
 }
 

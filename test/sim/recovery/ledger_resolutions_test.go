@@ -18,7 +18,8 @@ func (s *scenario) resolveTransfers() {
 	})
 }
 
-// checkListedTransfers follows an apply. Only the reason possibly_applied or progress_lost may list a transaction that is present.
+// checkListedTransfers follows an apply. Only the reason possibly_applied or progress_lost may list a transaction that is present,
+// and earlier_conflict one that its client has retried, because the resolution of that conflict may erase it.
 // A client can have retried a transaction since an earlier run listed it, so those are exempt.
 func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 	if len(s.attemptConflicts) == 0 {
@@ -27,11 +28,23 @@ func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer) {
 		isUncertain := reason == reconcile.ReasonPossiblyApplied || reason == reconcile.ReasonProgressLost
 		isWhole := applied[t.ledger].Contains(t.Transaction) && !slices.Contains(t.ledger.ListBroken(s.Bank.ReadLedger(t.ledger)), t.Transaction)
-		if isWhole && !isUncertain && !s.wasListed[id] {
+		mayBeErased := reason == reconcile.ReasonEarlierConflict && hasRetry(t)
+		if isWhole && !isUncertain && !mayBeErased && !s.wasListed[id] {
 			s.Failf("I14: dr reconcile apply lists %s as %s, although it is present", t, reason)
 		}
 		s.wasListed[id] = true
 	})
+}
+
+// hasRetry reports whether the client of t has sent it again.
+func hasRetry(t lostTransfer) bool {
+	callCount := 0
+	for _, call := range t.ledger.Calls {
+		if call.Transaction == t.Transaction && !call.IsReapplication {
+			callCount++
+		}
+	}
+	return callCount > 1
 }
 
 // visitListedTransfers visits each open conflict of a transaction across tags.
