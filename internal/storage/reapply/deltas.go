@@ -49,8 +49,9 @@ func (t *Transaction) checkReplacedCounters(part *command.Reapplication) (confli
 	if t.header.IsCommand || t.item.HasRewind && !t.item.ID.IsMerged {
 		return conflict{}, nil
 	}
+	plainRequests := t.indexPlainRequests(part)
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
-		if _, isInteger := command.ParseCounter(write.Value); !isInteger || write.Delta != nil || write.Delete || write.IsCondition {
+		if _, isInteger := command.ParseCounter(write.Value); !isInteger || plainRequests[write.Version] != nil || write.Delta != nil || write.Delete || write.IsCondition {
 			return 0, nil
 		}
 		current, err := t.shard.ReadValue(write.Key)

@@ -33,27 +33,46 @@ func (s recordSet) makeReplacementKey(key []byte, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte(replacementPrefix), makeKeyPrefix(s.generation, key)...), index)
 }
 
+// indexPlainRequests returns, by their versions, the requests of part that had no addition, and that no export had put back.
+// A merged transaction has no deltas, so only those show that a write is no sum.
+func (t *Transaction) indexPlainRequests(part *command.Reapplication) map[base.Version]*command.RequestRecord {
+	requests := map[base.Version]*command.RequestRecord{}
+	for index := range part.Requests {
+		if request := &part.Requests[index]; request.Result.Counters == "" && request.PastEpochs.GetFirstGeneration() == t.header.Generation {
+			requests[request.Result.Version] = request
+		}
+	}
+	return requests
+}
+
 // planReplacements takes a part with a conflict, and the earlier conflict of each of its writes. It does the reads of the
 // returned function, which lists the puts and deletes.
 func (t *Transaction) planReplacements(part *command.Reapplication, earlier []keyConflict) (func(), error) {
-	request := t.getRequest(part)
-	var indexes []int
-	var counts []uint64
-	for index := 0; index < len(part.Writes) && t.header.IsCommand && request.Fingerprint != 0; index++ {
-		write := &part.Writes[index]
-		if write.IsCondition || write.Delta != nil || earlier[index].transaction == 0 {
+	type element struct {
+		key     []byte
+		index   uint64
+		request *command.RequestRecord
+	}
+	var elements []element
+	plainRequests := t.indexPlainRequests(part)
+	for index := range part.Writes {
+		write, request := &part.Writes[index], plainRequests[part.Writes[index].Version]
+		if t.header.IsCommand {
+			request = t.getRequest(part)
+		}
+		if write.IsCondition || write.Delta != nil || earlier[index].transaction == 0 || request == nil || request.Fingerprint == 0 {
 			continue
 		}
 		last, _, err := t.records.loadKeyRecord(write.Key, replacementCountSuffix)
 		if err != nil {
 			return nil, err
 		} else if last.Transaction < t.header.Version { // A rerun blocks a part again.
-			indexes, counts = append(indexes, index), append(counts, last.Payload)
+			elements = append(elements, element{write.Key, last.Payload, request})
 		}
 	}
 	return func() {
-		for position, index := range indexes {
-			key, count := part.Writes[index].Key, counts[position]
+		for _, next := range elements {
+			key, count, request := next.key, next.index, next.request
 			value := codec.AppendBytes(codec.AppendUint64(codec.AppendUvarint(nil, t.header.Version), request.Fingerprint), request.RequestID)
 			t.shard.StoreWorkRecord(t.records.makeReplacementKey(key, count), value)
 			t.records.storeKeyRecord(key, replacementCountSuffix, Record{Transaction: t.header.Version, Payload: count + 1, IsPermanent: true})
