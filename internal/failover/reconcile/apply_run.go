@@ -283,7 +283,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	for _, m := range transactions {
 		conflict, err := r.findRetriedDependency(m)
 		if err == nil && conflict.status == 0 && (m.isWhollyPresent() || m.hasNoAbsentWrite()) {
-			if r.window.summary.SkippedCount++; r.needsConfirmation(m) {
+			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome() || m.isWhollyPresent()) && !r.window.isDryRun {
 				confirmations = append(confirmations, m.makeConfirmation())
 			}
 			continue
@@ -349,18 +349,6 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 		}
 	}
 	return queues
-}
-
-// needsConfirmation takes a transaction that is present. A confirmation is final, so that of a retry waits for a run which can check
-// the dependencies of all parts.
-func (r *applyRun) needsConfirmation(m *multiTagTransaction) bool {
-	if r.window.isDryRun || m.countPresentParts() > 0 {
-		return !r.window.isDryRun
-	}
-	if m.isRetried() {
-		return r.findWithheldReason(m) == ""
-	}
-	return m.parts[0].Part.IsHome() || m.isWhollyPresent()
 }
 
 // findRetriedDependency finds a part of a retried transaction that the resolution of an earlier conflict may erase.

@@ -180,7 +180,7 @@ func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writ
 // makeConfirmation returns the command that closes a conflict which an earlier run has listed for the present parts of m.
 func (m *multiTagTransaction) makeConfirmation() *reapplier.Queue {
 	listing := m.makeListing(command.StatusPartRecovered, 0, 0)
-	listing.Writes, listing.Requests = nil, nil
+	listing.Writes, listing.Requests, listing.IsTentative = nil, nil, m.findWithheldReason() != ""
 	for _, part := range m.parts {
 		listing.Writes = append(listing.Writes, omitValues(part.Writes)...)
 	}

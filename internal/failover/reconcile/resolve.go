@@ -185,6 +185,7 @@ func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle 
 	if mayLackParts || t.IsRepair && t.CountWrites() == 0 {
 		query := t.Reapplication // The home closes the item if a client's retry has executed the whole transaction since.
 		query.Action, query.WithheldStatus, query.Part.PartCount, query.Writes = command.ReapplyListParts, command.StatusPartRecovered, 1, nil
+		query.IsTentative = mayLackParts
 		return r.window.queueExecution(newCommandQueue(item.Shard, &query), func(result command.Result) error {
 			if result.Status == command.StatusPartRecovered {
 				if result.Status = item.Status; !mayLackParts {

@@ -143,7 +143,7 @@ func (t *Transaction) findWholeDecision() (command.Result, error) {
 	switch {
 	case err != nil:
 		return command.Result{}, err
-	case retry.Payload != 0 && !isExecuted && t.item.State <= ItemOpen:
+	case retry.Payload != 0 && !isExecuted && t.item.State != ItemDiscarded && t.item.Resolution == command.Resolution{}:
 		t.lastRetry = max(t.lastRetry, base.Version(retry.Payload))
 		return command.Result{Status: command.StatusRetried}, nil
 	case isRetried || isExecuted || t.item.State == ItemApplied:
@@ -313,11 +313,14 @@ func (t *Transaction) listParts() (command.Result, error) {
 }
 
 // decideRetriedListing replaces the command.StatusRetried of findWholeDecision. Only the sender knows whether a part depends on a
-// conflict or awaits a repair. With command.StatusPartRecovered it confirms that none does.
+// conflict or awaits a repair. With command.StatusPartRecovered it confirms that none does, unless IsTentative says that it lacks
+// some. A run with all parts can then list the transaction again.
 func (t *Transaction) decideRetriedListing() command.Result {
 	switch {
 	case t.header.WithheldStatus == command.StatusPartRecovered:
-		t.storeRetriedMark(0)
+		if !t.header.IsTentative {
+			t.storeRetriedMark(0)
+		}
 		return command.Result{Status: command.StatusApplied, Replayed: true}
 	case t.isListed():
 		return t.describeItem(true)
