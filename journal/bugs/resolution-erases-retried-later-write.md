@@ -20,6 +20,8 @@ The first fix left three cases: a retried transfer, the resolution of a transfer
   A shard answers `StatusWriteObsolete` for any other key, and the command repeats the attempt without it. That also repairs a partly erased retry of one tag.
 - Each key lists the puts and deletes that follow its first conflict. The resolution of an addition looks up their request IDs or receipts, and omits the addition if a retry has executed one.
   A shard whose writes are all omitted still stores its receipt: without it, the random test's later retries failed with `partly_applied`.
+- A run that lacks a part closes a retried transaction only provisionally. The random test found that a run without the old disks' export hid the dependency in the other shard.
+- A put of a merged transaction counts if its request had no addition.
 
 Repeating the put after the addition would have been simpler, but erases what clients have added since the retry. Adding the retried writes within the earlier resolution would need a search for each put, and other values than the staged ones of a revert.
 

@@ -281,7 +281,11 @@ func (t *Transaction) repeatDecision(part *command.Reapplication, isLast bool) (
 	if t.item.wasResolvedWithoutWrites() && part.CountWrites() > 0 {
 		t.correctEmptyResolution(part, canStore)
 	}
-	switch t.item.State {
+	state, err := t.findResolvedState(decided)
+	if err != nil {
+		return command.Result{}, err
+	}
+	switch state {
 	case ItemApplied:
 		return t.makeResult(conflict{}, true), nil
 	case ItemDiscarded:

@@ -136,11 +136,29 @@ func DecodeWorkItem(key, value []byte) (w WorkItem, _ error) {
 	return w, reader.Finish()
 }
 
-func (t *Transaction) loadWorkItem() (WorkItem, error) {
+func (t *Transaction) loadWorkItem() (WorkItem, error) { return t.loadItemByID(t.header.GetID()) }
+
+// findResolvedState takes the first decision on t. Without an item of its own, t has the state of a merged one that includes it.
+func (t *Transaction) findResolvedState(decided conflict) (ItemState, error) {
+	if t.item.State != 0 || t.header.IsMerged && decided.status != command.StatusMergedConflict {
+		return t.item.State, nil
+	}
+	merged := command.TransactionID{Generation: t.header.Generation, Version: t.header.Version, IsMerged: true}
+	if decided.status == command.StatusMergedConflict {
+		passed, _, err := t.records.searchRanges(t.header.Version)
+		if merged.Version = passed.before; err != nil {
+			return 0, err
+		}
+	}
+	item, err := t.loadItemByID(merged)
+	return item.State, err
+}
+
+func (t *Transaction) loadItemByID(id command.TransactionID) (WorkItem, error) {
 	if !t.state.HasWorkItems {
 		return WorkItem{}, nil
 	}
-	key := MakeItemKey(t.header.GetID())
+	key := MakeItemKey(id)
 	value, err := t.shard.LoadWorkRecord(key)
 	if err != nil || value == nil {
 		return WorkItem{}, err

@@ -243,8 +243,8 @@ func TestRemovedConditionKeepsLaterKey(t *testing.T) {
 }
 
 // applyAfterMergedConflict returns the summary of an export with single transactions, after a merged one of the same
-// writes has had a conflict.
-func applyAfterMergedConflict(s *simtest.ReconciledShard) (summary *reconcile.ApplySummary) {
+// writes has had a conflict. It also returns that export.
+func applyAfterMergedConflict(s *simtest.ReconciledShard) (summary *reconcile.ApplySummary, _ []byte) {
 	s.CreateHolds()
 	rebuilt, partner := s.GetLayout(0)[0], s.GetLayout(0)[1]
 	simtest.CutLinkUntilAsync(s.Cluster)
@@ -271,12 +271,26 @@ func applyAfterMergedConflict(s *simtest.ReconciledShard) (summary *reconcile.Ap
 		require.NoError(s.T, err)
 		require.Empty(s.T, readValue(s, "second0"))
 	}
-	return summary
+	return summary, singleFile
+}
+
+func TestResolutionOfMergedConflictCoversItsTransactions(t *testing.T) {
+	for name, action := range map[string]command.ReapplyAction{"apply": command.ReapplyForce, "discard": command.ReapplyDiscard} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
+				_, singleFile := applyAfterMergedConflict(s)
+				resolveItems(s, action, listOpenItems(s)...)
+				contents := s.ReadContents()
+				require.Empty(t, s.ApplyExport(singleFile))
+				require.Equal(t, contents, s.ReadContents())
+			})
+		})
+	}
 }
 
 func TestTransactionsOfMergedConflictAreListed(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{}, func(s *simtest.ReconciledShard) {
-		summary := applyAfterMergedConflict(s)
+		summary, _ := applyAfterMergedConflict(s)
 		require.Zero(t, summary.SkippedCount)
 		require.Len(t, summary.Conflicts, 3)
 		require.Equal(t, reconcile.ReasonEarlierConflict, summary.Conflicts[1].Reason)
