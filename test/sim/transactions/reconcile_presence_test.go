@@ -40,6 +40,9 @@ func (d *disaster) waitForRequestExpiry() {
 
 // releaseRequestIDs closes the record of the promotion, and waits for the shards to learn that.
 func (d *disaster) releaseRequestIDs() {
+	d.WaitUntil("the record of the verdict, which reopens an earlier acceptance", 10*time.Second, func() bool {
+		return slices.ContainsFunc(d.GetSummary().GetMissingWrites(), func(missing *twinkvv1.MissingWrites) bool { return missing.State != "unknown" })
+	})
 	d.RunAdmin(&twinkvv1.AcceptLossRequest{ConfirmDataLoss: sim.ClusterName, Reason: "test", DiscardRemovedWrites: true})
 	d.RunFor(5 * time.Second)
 }
