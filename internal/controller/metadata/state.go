@@ -85,7 +85,7 @@ func (s *State) Encode() *controlpb.ClusterState {
 		SettingsVersion: stored.SettingsVersion, Settings: stored.Settings, Mode: stored.Mode, Roles: stored.Roles,
 		Audit: stored.Audit, Promotion: stored.Promotion, FormerLayouts: stored.FormerLayouts, PromotionUnixNs: stored.PromotionUnixNs,
 		PromotionPlan: stored.PromotionPlan, Losses: stored.Losses, Stores: stored.Stores, AuditFacts: stored.AuditFacts,
-		CopyVersion: stored.CopyVersion,
+		CopyVersion: stored.CopyVersion, StateKey: stored.StateKey,
 	}
 }
 
