@@ -113,7 +113,7 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	refresher := newRefresher(endpoints)
 	refresher.router = router.New(router.Options{
 		Environment: streamdriver.New(func(ctx context.Context, target topology.Node) (net.Conn, error) {
-			return dial.OpenStream(ctx, nil, target, endpoints.TLS)
+			return dial.OpenStream(ctx, nil, target, refresher.endpoints.TLS)
 		}),
 		RequestRefresh:      refresher.requestRefresh,
 		ConnectionsPerNode:  cmp.Or(options.ConnectionsPerNode, 1),
@@ -162,6 +162,30 @@ func (c *Client) Close() {
 		c.refresher.stop()
 	}
 	c.router.Close()
+}
+
+// GetClusterID returns the ID that distinguishes the cluster from any other with its name and addresses.
+func (c *Client) GetClusterID() uint64 {
+	if current := c.router.GetTopology(); current != nil {
+		return uint64(current.ClusterID)
+	}
+	return 0 // An embedded Client can precede its topology.
+}
+
+// GetConnectionError returns why no node has answered the latest request for the shard map, or nil. The Client sends one after
+// failed requests, and every 5 s while it is idle.
+func (c *Client) GetConnectionError() error {
+	if c.refresher == nil {
+		return nil
+	}
+	switch err := c.refresher.getLastError(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, router.ErrClusterChanged):
+		return wrapError(err)
+	default:
+		return wrapError(fmt.Errorf("%w: %w", router.ErrUnavailable, err))
+	}
 }
 
 // GetShardCount returns the cluster's fixed number of shards.

@@ -67,6 +67,9 @@ const (
 	CodeCanceled Code = "canceled"
 	// CodeForbidden means that the role or the prefixes of the client's certificate do not permit the request.
 	CodeForbidden Code = "forbidden"
+	// CodeClusterChanged means that another cluster has replaced the [Client]'s at its endpoints, as after a restore into a new
+	// cluster. Connect again. That cluster may not know a write of unknown outcome, so read its keys before you repeat it.
+	CodeClusterChanged Code = "cluster_changed"
 	// CodeClosed means that the [Client] was closed.
 	CodeClosed Code = "closed"
 )
@@ -150,6 +153,7 @@ var codesByCause = []struct {
 	cause error
 	code  Code
 }{
+	{router.ErrClusterChanged, CodeClusterChanged},
 	{feedreader.ErrUnavailable, CodeUnavailable}, // It wraps the failure of one request.
 	{feedreader.ErrOverloaded, CodeOverloaded},
 	{feedreader.ErrCertificateRefused, CodeForbidden},

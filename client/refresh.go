@@ -54,13 +54,20 @@ type refresher struct {
 	// announcements signals a request with a source, and failures one without.
 	announcements, failures chan struct{}
 	// source is the NodeID of a node with a newer map, or zero.
-	source     atomic.Uint32
+	source atomic.Uint32
+	// removedNames are those of the router's topology. A revocation follows the removal, and announces no new map.
+	removedNames atomic.Pointer[[]string]
+	// lastError is the result of the latest fetch.
+	lastError  atomic.Pointer[error]
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
 func newRefresher(endpoints rpc.Endpoints) *refresher {
-	return &refresher{endpoints: endpoints, announcements: make(chan struct{}, 1), failures: make(chan struct{}, 1)}
+	r := &refresher{endpoints: endpoints, announcements: make(chan struct{}, 1), failures: make(chan struct{}, 1)}
+	r.removedNames.Store(new([]string))
+	r.endpoints.TLS = endpoints.TLS.RefuseRemovedNodes(func() []string { return *r.removedNames.Load() })
+	return r
 }
 
 // start fetches the first map, retrying until ctx ends, and then serves requestRefresh until stop.
@@ -89,7 +96,7 @@ func (r *refresher) serveRequests(ctx context.Context) {
 			return
 		case <-r.announcements:
 		case <-time.After(idleCheckInterval - rand.N(idleCheckInterval/4)):
-			if !r.router.TakeResponseFlag() {
+			if !r.router.TakeResponseFlag() || r.getLastError() != nil { // Only a fetch clears that error.
 				r.refetchShardMap(ctx)
 			}
 			continue
@@ -118,6 +125,13 @@ func (r *refresher) serveRequests(ctx context.Context) {
 		sleepFor(ctx, refreshInterval)
 		idleSince = time.Now()
 	}
+}
+
+func (r *refresher) getLastError() error {
+	if err := r.lastError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func clearSignal(signal <-chan struct{}) {
@@ -190,20 +204,22 @@ func (r *refresher) refetchShardMap(ctx context.Context) {
 	}
 }
 
-func (r *refresher) fetchShardMap(ctx context.Context) error {
+func (r *refresher) fetchShardMap(ctx context.Context) (err error) {
+	defer func() { r.lastError.Store(&err) }()
 	request, known := &twinkvv1.GetShardMapRequest{}, r.router.GetTopology()
 	if known != nil {
 		request.ClusterId, request.Generation, request.Version = uint64(known.ClusterID), uint32(known.Generation), known.Version
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	var mismatch, refusal atomic.Pointer[error]
+	var refusal atomic.Pointer[error]
+	mismatches := mismatchSet{endpoints: r.endpoints.Addresses}
 	endpoints := r.endpoints
 	endpoints.Addresses = r.listEndpoints()
 	message, err := rpc.TryEndpoints(ctx, endpoints, func(ctx context.Context, connection *grpc.ClientConn) (*twinkvv1.ShardMap, error) {
 		message, err := twinkvv1.NewKVClient(connection).GetShardMap(ctx, request)
 		if status.Code(err) == codes.InvalidArgument {
-			mismatch.Store(new(fmt.Errorf("cluster ID mismatch: the client has %s", status.Convert(err).Message())))
+			mismatches.addRefusal(connection.Target(), status.Convert(err).Message())
 		}
 		if status.Code(err) == codes.PermissionDenied { // Every node would answer the same, so the others need not be awaited.
 			refusal.Store(new(error(forbiddenError(status.Convert(err).Message()))))
@@ -215,8 +231,9 @@ func (r *refresher) fetchShardMap(ctx context.Context) error {
 		return message, err
 	})
 	if err != nil {
-		if cause := mismatch.Load(); cause != nil {
-			r.router.SetClusterMismatch(*cause)
+		if cause := mismatches.makeError(); cause != nil {
+			r.router.SetClusterMismatch(cause)
+			return cause
 		}
 		if cause := refusal.Load(); cause != nil {
 			return *cause
@@ -258,6 +275,7 @@ func (r *refresher) fetchOverStream(ctx context.Context) bool {
 func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
 	known := r.router.GetTopology()
 	r.router.SetClusterMismatch(nil)
+	r.lastError.Store(nil)
 	if known == nil || len(message.Layouts) > 0 {
 		if known, err = shardmap.DecodeTopology(message); err != nil {
 			return err
@@ -272,6 +290,9 @@ func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
 	}
 	r.router.ObserveRecoveryToken(recoverytoken.Token(message.RecoveryToken))
 	r.router.SetTopology(known, time.Duration(message.MaxWriteStallMs)*time.Millisecond)
+	if len(message.Layouts) > 0 && r.router.GetTopology() == known {
+		r.removedNames.Store(new(message.RemovedNodeNames))
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import pickle
 import subprocess
 import threading
 import time
@@ -110,12 +111,23 @@ class RetryTest(unittest.TestCase):
             server.requests, server.responses = [], ["drop", "200"]
             threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
             client = Client([f"http://127.0.0.1:{server.server_port}"], retry_timeout=540)
+            client.get("key")
             connection_limit = client._process_state.connection_limit = mock.MagicMock()
-            clock.monotonic = lambda: 400 * connection_limit.__enter__.call_count
+            clock.monotonic = lambda: 400 * connection_limit.acquire.call_count
             with self.assertRaises(OutcomeUnknownError) as raised:
                 client.commit(Transaction(if_recovery_token=7).add(b"\x01", 1))
             server.shutdown()
             self.assertEqual(("retry_expired", 1), (raised.exception.code, len(server.requests)))
+
+    def test_suspended_machine_sends_no_attempt_after_window(self):
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:
+            server.requests, server.responses = [], ["drop", "200"]
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            clock.time = lambda: 700 * len(server.requests)
+            with self.assertRaises(OutcomeUnknownError) as raised:
+                Client([f"http://127.0.0.1:{server.server_port}"]).put("key", "value")
+            server.shutdown()
+            self.assertEqual(("retry_expired", 1), (pickle.loads(pickle.dumps(raised.exception)).code, len(server.requests)))
 
 
 if __name__ == "__main__":

@@ -19,6 +19,8 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
 
     def do_GET(self):
+        if self.path == "/readyz":
+            return self.send_error(503)
         self.server.paths.append(self.path)
         if self.server.is_failing and len(self.server.paths) >= CONNECTION_COUNT:
             time.sleep(0.5)  # The other threads begin to wait for a connection.

@@ -3,8 +3,20 @@
 groups:
   - name: twinkv-cluster
     rules:
+      # The last time of a maintenance after which sync has not returned.
+      - record: job:twinkv_maintenance:last_timestamp_seconds
+        expr: >-
+          (max by (job) (twinkv_cluster_maintenance) == 1) * time()
+          or job:twinkv_maintenance:last_timestamp_seconds unless on (job) min by (job) (twinkv_cluster_mode{mode="sync"}) == 1
+
+      # After a maintenance, the catch-up has 5 minutes to start and an hour to finish.
+      - record: job:twinkv_planned_async:age_seconds
+        expr: >-
+          time() - job:twinkv_maintenance:last_timestamp_seconds < 300
+          or time() - job:twinkv_maintenance:last_timestamp_seconds < 3600 and on (job) max by (job) (twinkv_cluster_mode{mode="sync-recover"}) == 1
+
       - alert: TwinkvNotInSync
-        expr: min by (job) (twinkv_cluster_mode{mode="sync"}) == 0 and max by (job) (twinkv_cluster_maintenance) == 0
+        expr: min by (job) (twinkv_cluster_mode{mode="sync"}) == 0 unless on (job) job:twinkv_planned_async:age_seconds
         labels: { severity: critical }
         annotations:
           summary: Acknowledged writes may be in the primary site only.
@@ -64,7 +76,7 @@ groups:
           summary: "{{ $value }} dropped transactions await a decision. Run `twinkv dr conflicts list`."
 
       - alert: TwinkvPromotionNotReady
-        expr: min by (job) (twinkv_cluster_promotion_ready) == 0 and max by (job) (twinkv_cluster_maintenance) == 0
+        expr: min by (job) (twinkv_cluster_promotion_ready) == 0 unless on (job) job:twinkv_planned_async:age_seconds
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -187,6 +199,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+
+      - alert: TwinkvClientCertificateExpiring
+        expr: max by (job, name) (twinkv_client_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of the client {{ $labels.name }} expires in {{ $value | humanizeDuration }}.
 
       - alert: TwinkvFeedLagging
         expr: max by (job) (twinkv_feed_lag_seconds) > 600

@@ -13,6 +13,34 @@ tests:
         exp_samples: [{ labels: '{alertname="TwinkvNotInSync"}', value: 1 }]
       - { expr: 'ALERTS{alertstate="firing"}', eval_time: 2m, exp_samples: [] }
 
+  - name: the catch-up after a maintenance alerts only if it is late, and a later outage does at once
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_cluster_maintenance{job="returns"}', values: 1 0x70 }
+      - { series: 'twinkv_cluster_mode{job="returns", mode="sync"}', values: 0 0 0 1 0 1x66 }
+      - { series: 'twinkv_cluster_promotion_ready{job="returns"}', values: 0 0 0 1x68 }
+      - { series: 'twinkv_cluster_maintenance{job="stays-async"}', values: 1 0x70 }
+      - { series: 'twinkv_cluster_mode{job="stays-async", mode="sync"}', values: 0x70 }
+      - { series: 'twinkv_cluster_maintenance{job="catches-up"}', values: 1 0x70 }
+      - { series: 'twinkv_cluster_mode{job="catches-up", mode="sync"}', values: 0x70 }
+      - { series: 'twinkv_cluster_mode{job="catches-up", mode="sync-recover"}', values: 0 1x70 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 2m, exp_samples: [] }
+      - { expr: 'count by (job) (ALERTS)', eval_time: 4m, exp_samples: [{ labels: '{job="returns"}', value: 1 }] }
+      - { expr: 'count by (job) (ALERTS)', eval_time: 5m, exp_samples: [{ labels: '{job="stays-async"}', value: 1 }] }
+      - expr: 'count by (job) (ALERTS{alertname="TwinkvNotInSync"})'
+        eval_time: 60m
+        exp_samples: [{ labels: '{job="stays-async"}', value: 1 }, { labels: '{job="catches-up"}', value: 1 }]
+
+  - name: the certificate of a client alerts until one node has seen its renewal
+    interval: 1m
+    input_series:
+      - { series: 'twinkv_client_certificate_expiry_timestamp_seconds{job="twinkv", instance="a", name="ledger"}', values: 86400 86400 }
+      - { series: 'twinkv_client_certificate_expiry_timestamp_seconds{job="twinkv", instance="b", name="ledger"}', values: 86400 31536000 }
+    promql_expr_test:
+      - { expr: 'count by (alertname) (ALERTS)', eval_time: 0m, exp_samples: [{ labels: '{alertname="TwinkvClientCertificateExpiring"}', value: 1 }] }
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+
   - name: held writes are critical
     interval: 1m
     input_series:

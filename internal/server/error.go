@@ -31,6 +31,7 @@ var statusesByCode = map[client.Code]struct {
 	client.CodeConditionFailed:      {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOutOfBounds:          {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeRecoveryTokenChanged: {http.StatusPreconditionFailed, codes.FailedPrecondition},
+	client.CodeClusterChanged:       {http.StatusPreconditionFailed, codes.FailedPrecondition},
 	client.CodeOverflow:             {http.StatusConflict, codes.FailedPrecondition},
 	client.CodeNotInteger:           {http.StatusConflict, codes.FailedPrecondition},
 	client.CodePartlyApplied:        {http.StatusConflict, codes.Aborted},

@@ -31,6 +31,9 @@ const (
 	headerIfRecoveryToken  = "Twinkv-If-Recovery-Token"
 	headerRecoveryToken    = "Twinkv-Recovery-Token"
 	headerExpiresAt        = "Twinkv-Expires-At"
+	headerClusterID        = "Twinkv-Cluster-Id"
+	// headerIfClusterID lacks headerPrefix, so that the nodes of an earlier release ignore it during an upgrade.
+	headerIfClusterID = "If-Twinkv-Cluster-Id"
 )
 
 // exchange is one HTTP request that the embedded client executes.
@@ -76,6 +79,9 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		if err != nil {
 			return err
 		}
+		if err := checkClusterID(writer, request, embedded.GetClusterID()); err != nil {
+			return err
+		}
 		ctx, cancel = limitAsOfRead(ctx, embedded, request.Header.Get(headerAsOf))
 		defer cancel()
 		embedded, err = embedded.SelectSnapshot(ctx, request.Header.Get(headerSnapshot), request.Header.Get(headerAsOf))
@@ -89,6 +95,16 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 		defer memory.ReleaseAll()
 		return handle(&exchange{writer: expiring, request: request, client: guardClient(ctx, embedded), ctx: ctx, memory: memory})
 	}
+}
+
+// checkClusterID adds clusterID to the response, and refuses a request that is meant for another cluster.
+func checkClusterID(writer http.ResponseWriter, request *http.Request, clusterID uint64) error {
+	text := strconv.FormatUint(clusterID, 16)
+	writer.Header()[headerClusterID] = []string{text}
+	if expected := request.Header[headerIfClusterID]; expected != nil && expected[0] != text {
+		return newRefusal(client.CodeClusterChanged, "header %s=%.64q, and this is cluster_id=%s", headerIfClusterID, expected[0], text)
+	}
+	return nil
 }
 
 // validateRequest refuses a query or a header that the handlers would ignore, although it changes the
@@ -107,7 +123,7 @@ func validateRequest(request *http.Request) error {
 	for name, values := range request.Header {
 		switch name {
 		case headerIfMatch, headerIfNoneMatch, headerIdempotencyKey, headerRequireBothSites, headerTimeout,
-			headerSnapshot, headerAsOf, headerTTL, headerIfRecoveryToken:
+			headerSnapshot, headerAsOf, headerTTL, headerIfRecoveryToken, headerIfClusterID:
 			// An empty condition or request ID, as from an unset shell variable, must not be ignored.
 			if len(values) != 1 || values[0] == "" {
 				return fmt.Errorf("header %s=%.64q, expected one non-empty value", name, values)

@@ -61,18 +61,11 @@ func reportHealthy() bool { return true }
 
 // newMonitoringMux returns the routes that storage nodes and controllers share.
 func newMonitoringMux(gatherer prometheus.Gatherer, credentials *security.Credentials, isReady func() bool) *http.ServeMux {
-	if credentials != nil {
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "twinkv_certificate_expiry_timestamp_seconds", Help: "When the certificate of the process, or an authority in its chain, expires."},
-			func() float64 { return float64(credentials.GetExpiry().Unix()) }))
-		gatherer = prometheus.Gatherers{gatherer, registry}
-	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, newRefusal(codeUnknownPath, "path=%.64q does not exist", request.URL.Path))
 	})
-	mux.Handle("/metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
+	mux.Handle("/metrics", promhttp.HandlerFor(addCertificateMetrics(gatherer, credentials), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount}))
 	mux.Handle("/healthz", makeProbeRoute(reportHealthy))
 	mux.Handle("/readyz", makeProbeRoute(isReady))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

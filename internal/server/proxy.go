@@ -28,6 +28,8 @@ import (
 const (
 	// proxyShutdownTimeout is the default max_write_stall, so that a stopping Proxy answers its running requests.
 	proxyShutdownTimeout = 10 * time.Second
+	// connectionCheckInterval is the period at which a Proxy reads the connection error of its client.
+	connectionCheckInterval = 250 * time.Millisecond
 )
 
 // ProxyOptions configure a Proxy.
@@ -42,7 +44,7 @@ type ProxyOptions struct {
 	Gatherer prometheus.Gatherer
 	Observer RequestObserver
 	Logger   *slog.Logger
-	// HandleFailure takes the error of a listener that accepts no further connection.
+	// HandleFailure takes the error of a listener that accepts no further connection, or a client.CodeClusterChanged.
 	HandleFailure func(error)
 }
 
@@ -51,9 +53,10 @@ type ProxyOptions struct {
 // It does not authenticate callers, and therefore listens only on loopback. Every caller has the role and the prefixes of the
 // certificate in Endpoints, which the storage nodes enforce. No operator method is relayed.
 type Proxy struct {
-	options   ProxyOptions
-	frontend  *frontend
-	addresses topology.Addresses
+	options     ProxyOptions
+	frontend    *frontend
+	addresses   topology.Addresses
+	stopMonitor context.CancelFunc
 }
 
 // ValidateProxyAddress refuses an address that other machines can reach.
@@ -74,13 +77,41 @@ func StartProxy(options ProxyOptions) (*Proxy, error) {
 	// An application usually has one connection. Beyond maxCallCount its calls are refused, so none waits.
 	p.frontend.maxStreamCount = math.MaxUint32
 	registerServices := func(grpcServer *grpc.Server) { p.frontend.registerKVService(grpcServer, p.frontend.newKVService()) }
-	handler := p.restrictRequests(p.frontend.newHTTPHandler(options.Gatherer, nil))
+	handler := p.restrictRequests(p.frontend.newHTTPHandler(addCertificateMetrics(options.Gatherer, options.Endpoints.Credentials), nil))
 	limiter := connlimit.New(fdlimit.GetQuotas().ClientConnectionCount)
 	var err error
 	if p.addresses, err = p.frontend.startServers(options.Addresses, limiter, registerServices, handler); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p.stopMonitor = cancel
+	p.frontend.goroutines.Go(func() { p.monitorConnection(ctx) })
 	return p, nil
+}
+
+// monitorConnection logs the start and the end of each outage. It ends the Proxy once another cluster has replaced its own,
+// because the client's state IDs, tokens and snapshots, and the connections of its callers, belong to the old one.
+func (p *Proxy) monitorConnection(ctx context.Context) {
+	ticker := time.NewTicker(connectionCheckInterval)
+	defer ticker.Stop()
+	for wasFailing := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		err := p.options.Client.GetConnectionError()
+		switch {
+		case client.GetCode(err) == client.CodeClusterChanged:
+			p.options.HandleFailure(fmt.Errorf("start the proxy again to serve the new cluster: %w", err))
+			return
+		case err != nil && !wasFailing:
+			p.options.Logger.Warn("the proxy reaches no node of its cluster", "error", err)
+		case err == nil && wasFailing:
+			p.options.Logger.Info("the proxy reaches its cluster again")
+		}
+		wasFailing = err != nil
+	}
 }
 
 // restrictRequests makes the checks that no storage node can make for the Proxy.
@@ -124,4 +155,7 @@ func (p *Proxy) IsReady() bool {
 func (p *Proxy) GetAddresses() topology.Addresses { return p.addresses }
 
 // Close stops the listeners, and waits for running requests.
-func (p *Proxy) Close() { p.frontend.stopServers(proxyShutdownTimeout) }
+func (p *Proxy) Close() {
+	p.stopMonitor()
+	p.frontend.stopServers(proxyShutdownTimeout)
+}

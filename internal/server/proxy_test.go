@@ -1,62 +1,66 @@
 package server_test
 
 import (
-	"io"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
-// The proxy's client keeps its first cluster ID, and takes the mismatch for an outage. A proxy must serve, exit or log it.
-func TestKnownIssueProxyFailsSilentlyAfterRestore(t *testing.T) {
+func TestIdleProxyLogsOutageAndEndsAfterClusterChange(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t)
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "proxy.log"))
 	require.NoError(t, err)
 	defer logFile.Close()
-	logger := slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	failures := make(chan error, 1)
 	proxy, err := server.StartProxy(server.ProxyOptions{
 		Addresses: topology.Addresses{GRPC: "127.0.0.1:0", HTTP: "127.0.0.1:0"}, Client: cluster.Connect(client.Options{}),
-		Logger: logger, HandleFailure: func(err error) { logger.Error("the proxy exits", "error", err) },
+		Logger: slog.New(slog.NewTextHandler(logFile, nil)), HandleFailure: func(err error) { failures <- err },
 	})
 	require.NoError(t, err)
 	defer proxy.Close()
 	replacement := *cluster.Nodes[0].Topology.Load()
 	replacement.ClusterID++
 	for _, node := range cluster.Nodes {
+		node.Topology.Store(nil)
+	}
+	require.Eventually(t, func() bool {
+		log, _ := os.ReadFile(logFile.Name())
+		return strings.Contains(string(log), "reaches no node")
+	}, time.Minute, 10*time.Millisecond)
+	require.Empty(t, failures)
+
+	for _, node := range cluster.Nodes {
 		node.Topology.Store(&replacement)
 	}
+	require.Eventually(t, func() bool { return len(failures) > 0 }, time.Minute, 10*time.Millisecond)
+	require.Equal(t, client.CodeClusterChanged, client.GetCode(<-failures))
+}
 
-	request, err := http.NewRequest(http.MethodGet, "http://"+proxy.GetAddresses().HTTP+"/v1/kv/absent", nil)
-	require.NoError(t, err)
-	request.Header.Set("Twinkv-Timeout", "2s")
-	var isServing bool
-	var log []byte
-	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+func TestWriteForAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	node := servertest.Start(t).Nodes[0]
+	for clusterID, expectedStatus := range map[string]int{"7": http.StatusOK, "8": http.StatusPreconditionFailed, "7,8": http.StatusPreconditionFailed} {
+		request, err := http.NewRequest(http.MethodDelete, "http://"+node.Addresses.HTTP+"/v1/kv/key", nil)
+		require.NoError(t, err)
+		request.Header.Set("If-Twinkv-Cluster-Id", clusterID)
+		previousCount := node.RequestCount.Load()
 		response, err := http.DefaultClient.Do(request)
-		require.NoError(collector, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(collector, err)
-		log, err = os.ReadFile(logFile.Name())
-		require.NoError(collector, err)
-		if isServing = response.StatusCode == http.StatusNotFound; !isServing {
-			assert.Contains(collector, string(body), "cluster ID mismatch")
-		}
-	}, time.Minute, time.Millisecond)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.True(t, isServing || len(log) > 0, "the proxy neither serves nor logs")
-	})
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode)
+		require.Equal(t, "7", response.Header.Get("Twinkv-Cluster-Id"))
+		require.Equal(t, expectedStatus == http.StatusOK, node.RequestCount.Load() > previousCount)
+	}
 }

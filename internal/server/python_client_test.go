@@ -5,17 +5,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/devtest"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
 // pythonCommitScript takes a URL and a number of values of 1 MB. It prints the code of the transaction's error.
+// The server then decides on the size, as it does on the memory for a request.
 const pythonCommitScript = `
-import sys
+import sys, twinkv_client
+twinkv_client._MAX_DOCUMENT_SIZE = 1 << 30
 from twinkv_client import Client, Transaction, TwinkvError
 transaction = Transaction()
 for index in range(int(sys.argv[2])):
@@ -26,8 +26,8 @@ except TwinkvError as error:
     print(error.code)
 `
 
-// The server answers 413 and closes the connection without reading the body. The client is still sending, and reads no response.
-func TestKnownIssuePythonClientMissesRefusalOfOversizedRequest(t *testing.T) {
+// The server answers 413 and closes the connection without reading the body. The client is still sending.
+func TestPythonClientReadsRefusalOfOversizedRequest(t *testing.T) {
 	t.Parallel()
 	python, node := devtest.FindProgram(t, "python3"), servertest.Start(t).Nodes[0]
 	commitValues := func(valueCount string) (code string) {
@@ -38,7 +38,5 @@ func TestKnownIssuePythonClientMissesRefusalOfOversizedRequest(t *testing.T) {
 		return strings.TrimSpace(string(output))
 	}
 	require.Equal(t, "limit_exceeded", commitValues("5"))
-	code := commitValues("64") // The body exceeds the socket buffers.
-	require.Contains(t, []string{"limit_exceeded", "connection_failed"}, code)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "limit_exceeded", code) })
+	require.Equal(t, "limit_exceeded", commitValues("64")) // The body exceeds the socket buffers.
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The default is the endpoint's region, and only then `us-east-1`.
 
-**Test.** `TestRegionDefaultsToThatOfEndpoint`. No request was sent to AWS.
+**Test.** `TestRequestsGoToHostOfEndpoint`. No request was sent to AWS.
 
 **Cost.** None.

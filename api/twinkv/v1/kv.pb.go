@@ -2147,6 +2147,8 @@ type ShardMap struct {
 	MayBeOutdated bool `protobuf:"varint,8,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	// It is set together with nodes and layouts. A node of a release before cluster version 6 sends zero.
 	ClusterVersion uint32 `protobuf:"varint,9,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The names of removed nodes that no member has. They are set together with nodes and layouts, from cluster version 6 on.
+	RemovedNodeNames []string `protobuf:"bytes,10,rep,name=removed_node_names,json=removedNodeNames,proto3" json:"removed_node_names,omitempty"`
 	// As in WriteResponse.
 	RecoveryToken uint64 `protobuf:"varint,20,opt,name=recovery_token,json=recoveryToken,proto3" json:"recovery_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2244,6 +2246,13 @@ func (x *ShardMap) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ShardMap) GetRemovedNodeNames() []string {
+	if x != nil {
+		return x.RemovedNodeNames
+	}
+	return nil
 }
 
 func (x *ShardMap) GetRecoveryToken() uint64 {
@@ -2511,7 +2520,7 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xf4\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa2\x03\n" +
 	"\bShardMap\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -2524,7 +2533,9 @@ const file_api_twinkv_v1_kv_proto_rawDesc = "" +
 	"\alayouts\x18\x06 \x03(\rR\alayouts\x12!\n" +
 	"\fprimary_site\x18\a \x01(\rR\vprimarySite\x12&\n" +
 	"\x0fmay_be_outdated\x18\b \x01(\bR\rmayBeOutdated\x12'\n" +
-	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0fcluster_version\x18\t \x01(\rR\x0eclusterVersion\x12,\n" +
+	"\x12removed_node_names\x18\n" +
+	" \x03(\tR\x10removedNodeNames\x12%\n" +
 	"\x0erecovery_token\x18\x14 \x01(\x04R\rrecoveryToken\"\x90\x01\n" +
 	"\fShardMapNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import http.client
 import json
 import os
@@ -17,6 +18,8 @@ from dataclasses import dataclass
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
+from ._endpoints import PROBE_TIMEOUT_SECONDS, EndpointSelector, Route
+
 __all__ = [
     "BatchResult", "Change", "Client", "FeedBatch", "FeedWrite", "Item", "OutcomeUnknownError", "Part", "RejectedError", "Transaction",
     "TwinkvError", "WriteResult",
@@ -26,10 +29,13 @@ __all__ = [
 _DEDUPLICATION_WINDOW_SECONDS = 600
 _MAX_RETRY_TIMEOUT_SECONDS = 540
 _MAX_CONNECTION_COUNT = 64
+_MAX_DOCUMENT_SIZE = 8 << 20
 _REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed"}
 _RETRYABLE_STATUSES = {408, 429, 502, 503, 504}
-# The codes of those statuses, for the results of a batch.
-_RETRYABLE_CODES = {"overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled"}
+# The results of a batch and the errors of a feed have only a code.
+_RETRYABLE_CODES = {
+    "overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled", "cluster_changed",
+}
 _FEED_RECONNECT_DELAY_SECONDS = 0.1
 _Result = TypeVar("_Result")
 
@@ -45,6 +51,9 @@ class TwinkvError(Exception):
         self.details = details
         self.code: str = details["code"]
 
+    def __reduce__(self) -> tuple[type[TwinkvError], tuple[dict[str, Any]]]:
+        return type(self), (self.details,)
+
 
 class RejectedError(TwinkvError):
     """A condition, an addition or the recovery token has failed, and that is final."""
@@ -57,6 +66,11 @@ class OutcomeUnknownError(TwinkvError):
 class _FailedAttempt(Exception):
     def __init__(self, details: dict[str, Any], is_retryable: bool) -> None:
         self.details, self.is_retryable = details, is_retryable
+
+
+def _make_refusal(code: str, message: str, *, is_retryable: bool = False) -> _FailedAttempt:
+    """Returns the failure of an attempt that has sent nothing."""
+    return _FailedAttempt({"code": code, "outcome": "not-applied", "message": message}, is_retryable)
 
 
 @dataclass(frozen=True)
@@ -194,7 +208,9 @@ class Transaction:
         }
         self._requires_token = if_recovery_token != 0
         self._has_unknown_attempt = self._had_unknown_attempt = False
-        self._window_start = 0.0  # The start of the first attempt that may have been applied.
+        # The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended.
+        self._window_start = self._window_start_time = 0.0
+        self._cluster_id = ""  # The cluster that has issued the recovery token.
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -222,13 +238,24 @@ class Transaction:
 
     def _check_window(self, *, is_retryable: bool = False) -> None:
         """Fails an attempt that the cluster might no longer recognize as a repetition."""
-        if self._has_unknown_attempt and time.monotonic() - self._window_start > _DEDUPLICATION_WINDOW_SECONDS:
+        elapsed_seconds = max(time.monotonic() - self._window_start, time.time() - self._window_start_time)
+        if self._has_unknown_attempt and elapsed_seconds > _DEDUPLICATION_WINDOW_SECONDS:
             message = f"request_id={self.request_id!r} was first sent over {_DEDUPLICATION_WINDOW_SECONDS} s ago, so another attempt could apply it twice"
-            raise _FailedAttempt({"code": "retry_expired", "outcome": "not-applied", "message": message}, is_retryable)
+            raise _make_refusal("retry_expired", message, is_retryable=is_retryable)
+
+    def _bind_to_cluster(self, cluster_id: str, recovery_token: int) -> None:
+        """Fails if another cluster has, or may have, decided on the transaction."""
+        if cluster_id != self._cluster_id and not (self._has_unknown_attempt or self._requires_token):
+            self._document["if_recovery_token"] = 0
+        elif cluster_id != self._cluster_id and self._cluster_id:
+            message = f"request_id={self.request_id!r} was sent to cluster_id={self._cluster_id}, and the endpoints now serve cluster_id={cluster_id}"
+            raise _make_refusal("cluster_changed", message)
+        self._cluster_id = cluster_id
+        self._document["if_recovery_token"] = self._document["if_recovery_token"] or recovery_token
 
     def _start_attempt(self) -> None:
         if not self._has_unknown_attempt:
-            self._window_start = time.monotonic()
+            self._window_start, self._window_start_time = time.monotonic(), time.time()
         self._had_unknown_attempt, self._has_unknown_attempt = self._has_unknown_attempt, True
 
     def _record_success(self, result: dict[str, Any]) -> WriteResult:
@@ -261,15 +288,16 @@ def _make_error(details: dict[str, Any], transaction: Transaction | None) -> Twi
 class _ProcessState:
     """What a forked process must not inherit: it would read the responses of others, and wait for threads that it lacks."""
 
-    def __init__(self, endpoint_count: int) -> None:
+    def __init__(self, endpoint_count: int, probe: Callable[[int], bool]) -> None:
         self.process_id = os.getpid()
+        self.selector = EndpointSelector(endpoint_count, probe)
         self.idle_connections: list[queue.LifoQueue[http.client.HTTPConnection]] = [queue.LifoQueue() for _ in range(endpoint_count)]
         self.connection_limit = threading.Semaphore(_MAX_CONNECTION_COUNT)
         self.lock = threading.Lock()
 
 
 class Client:
-    """A thread-safe client, which a forked process may go on using. It stays with one of endpoints, which are URLs, until a call to that one fails.
+    """A thread-safe client, which a forked process may go on using. It stays with one of endpoints, which are URLs, until that one fails.
 
     A request is repeated for retry_timeout seconds. call_timeout must exceed the cluster's max_write_stall.
     report_retry takes the error document of each attempt that is repeated after a delay.
@@ -286,9 +314,11 @@ class Client:
         if not 0 <= retry_timeout <= _MAX_RETRY_TIMEOUT_SECONDS:
             raise ValueError(f"retry_timeout={retry_timeout}, expected from 0 to {_MAX_RETRY_TIMEOUT_SECONDS}")
         self._ssl_context, self._retry_timeout, self._call_timeout, self._report_retry = ssl_context, retry_timeout, call_timeout, report_retry
-        self._process_state = _ProcessState(len(endpoints))
-        self._endpoint_index = self._recovery_token = 0
-        #: The highest state ID in any response, which is evidence for `twinkv dr fence`.
+        if ssl_context and ssl_context.cert_store_stats()["crl"]:  # OpenSSL loads the revocation lists of a cafile, but ignores them by default.
+            ssl_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        self._process_state = _ProcessState(len(endpoints), self._probe_endpoint)
+        self._cluster_token = "", 0  # A cluster ID and its recovery token.
+        #: The highest state ID in any response of the current cluster, which is evidence for `twinkv dr fence`.
         self.highest_state_id = 0
 
     def __enter__(self) -> Client:
@@ -304,7 +334,7 @@ class Client:
 
     def get(self, key: bytes | str, *, require_both_sites: bool = False, snapshot: str = "") -> Item | None:
         """Returns None for an absent key. snapshot is a result of create_snapshot."""
-        return self._run_with_retries(lambda: self._read_key(_convert_to_bytes(key), _make_read_headers(require_both_sites, snapshot)))
+        return self._run_with_retries(lambda route: self._read_key(route, _convert_to_bytes(key), _make_read_headers(require_both_sites, snapshot)))
 
     def put(self, key: bytes | str, value: bytes | str) -> WriteResult:
         return self.commit(Transaction().put(key, value))
@@ -314,7 +344,7 @@ class Client:
 
     def commit(self, transaction: Transaction) -> WriteResult:
         transaction._check_writes()
-        return self._run_with_retries(lambda: self._send_transaction(transaction), transaction)
+        return self._run_with_retries(lambda route: self._send_transaction(route, transaction), transaction)
 
     def create_snapshot(self) -> str:
         """Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call."""
@@ -327,7 +357,7 @@ class Client:
         query = {"prefix": _convert_to_bytes(prefix), "start": _convert_to_bytes(start), "end": _convert_to_bytes(end), "cursor": ""}
         headers = _make_read_headers(require_both_sites, snapshot)
         while True:
-            page = json.loads(self._run_with_retries(lambda: self._send_call("/v1/scan?" + urlencode(query), None, headers))[0])
+            page = json.loads(self._run_with_retries(lambda route: self._send_call(route, "/v1/scan?" + urlencode(query), None, headers))[0])
             yield from map(_decode_item, page["items"])
             if not page["cursor"]:
                 return
@@ -347,7 +377,7 @@ class Client:
         pending, headers = dict(enumerate(operations)), _make_read_headers(require_both_sites, snapshot)
         try:
             if pending:
-                self._run_with_retries(lambda: self._send_batch(pending, results, headers))
+                self._run_with_retries(lambda route: self._send_batch(route, pending, results, headers))
         except TwinkvError:
             pass  # results has the last error of each pending operation.
         return results
@@ -369,10 +399,10 @@ class Client:
             query["snapshot"] = start_batch.snapshot
         while True:
             path = "/v1/feed?" + urlencode({name: value for name, value in query.items() if value})
-            index, response = self._run_with_retries(lambda: self._open_stream(path))
+            stream_route, response = self._run_with_retries(lambda route: self._open_stream(route, path))
             process_id = os.getpid()
             with response:  # A forked process opens its own stream.
-                while process_id == os.getpid() and (batch := self._receive_feed_batch(index, response)):
+                while process_id == os.getpid() and (batch := self._receive_feed_batch(stream_route, response)):
                     query["cursor"], query["snapshot"] = batch.cursor, ""
                     if start_batch:  # A promotion could take it back until now.
                         yield start_batch
@@ -383,57 +413,48 @@ class Client:
             time.sleep(_FEED_RECONNECT_DELAY_SECONDS)
 
     def _create_start_batch(self) -> FeedBatch:
-        document = json.loads(self._run_with_retries(lambda: self._send_call("/v1/snapshot", b"", {}))[0])
+        document = json.loads(self._run_with_retries(lambda route: self._send_call(route, "/v1/snapshot", b"", {}))[0])
         return FeedBatch([], document["snapshot"], document["snapshot"], document["time"], None, False)
 
-    def _open_stream(self, path: str) -> tuple[int, http.client.HTTPResponse]:
-        """Returns the index of an endpoint, and its response, which owns the connection."""
-        index = self._endpoint_index
-        connection = self._open_connection(index)
-        try:
+    def _open_stream(self, route: Route, path: str) -> tuple[Route, http.client.HTTPResponse]:
+        """Returns route and the response, which owns its connection."""
+        self._get_process_state().selector.start_call(route)
+        with self._record_call_failure(route), contextlib.ExitStack() as cleanup:
+            connection = cleanup.enter_context(contextlib.closing(self._open_connection(route.index, self._call_timeout)))
             connection.request("GET", path, headers={"Connection": "close"})
             response = connection.getresponse()
-            if response.status == 200:
-                return index, response
-            failure = _FailedAttempt(_parse_error(response.status, response.read()), response.status in _RETRYABLE_STATUSES)
-        except (OSError, http.client.HTTPException) as error:
-            failure = self._convert_connection_error(index, error)
-        connection.close()
-        if failure.is_retryable:
-            self._skip_endpoint(index)
-        raise failure
+            if response.status != 200:
+                raise _parse_failure(response.status, response.read())
+            cleanup.pop_all()
+        return route, response
 
-    def _receive_feed_batch(self, index: int, response: http.client.HTTPResponse) -> FeedBatch | None:
+    def _receive_feed_batch(self, route: Route, response: http.client.HTTPResponse) -> FeedBatch | None:
         """Returns None after a failure that another endpoint can overcome."""
         try:
-            return _read_feed_batch(response)
-        except (OSError, http.client.HTTPException) as error:
-            failure = self._convert_connection_error(index, error)
-        except _FailedAttempt as error:
-            failure = error
-        if not failure.is_retryable:
-            raise _make_error(failure.details, None)
-        self._report_retry(failure.details)
-        self._skip_endpoint(index)
-        return None
+            with self._record_call_failure(route, is_stream=True):
+                return _read_feed_batch(response)
+        except _FailedAttempt as failure:
+            if not failure.is_retryable:
+                raise _make_error(failure.details, None) from None
+            self._report_retry(failure.details)
+            return None
 
-    def _read_key(self, key: bytes, headers: dict[str, str]) -> Item | None:
+    def _read_key(self, route: Route, key: bytes, headers: dict[str, str]) -> Item | None:
         try:
-            value, response_headers = self._send_call("/v1/kv/" + quote(key, safe=""), None, headers)
+            value, response_headers = self._send_call(route, "/v1/kv/" + quote(key, safe=""), None, headers)
         except _FailedAttempt as failure:
             if failure.details["code"] == "not_found":
                 return None
             raise
         return Item(key, value, int(response_headers["ETag"].strip('"')))
 
-    def _assign_recovery_token(self, transaction: Transaction) -> None:
-        document = transaction._document
-        if not document["if_recovery_token"]:
-            if not self._recovery_token:  # Any get returns it, and the certificate covers this key.
-                self._read_key(_decode_field("key", document["writes"][0]), {})
-            document["if_recovery_token"] = self._recovery_token
+    def _assign_recovery_token(self, route: Route, transaction: Transaction) -> None:
+        if not self._cluster_token[1]:  # Any get returns it, and the certificate covers this key.
+            self._read_key(route, _decode_field("key", transaction._document["writes"][0]), {})
+        cluster_id, recovery_token = self._cluster_token
+        transaction._bind_to_cluster(cluster_id, recovery_token)
 
-    def _assign_batch_tokens(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult]) -> None:
+    def _assign_batch_tokens(self, route: Route, pending: dict[int, Transaction | bytes | str], results: list[BatchResult]) -> None:
         """Finishes each transaction whose key is refused or whose window has ended. A retry takes the keys in a random order, because a shard may be unavailable."""
         transactions = [(index, operation) for index, operation in pending.items() if isinstance(operation, Transaction)]
         if any(results):
@@ -441,7 +462,7 @@ class Client:
         for index, transaction in transactions:
             try:
                 transaction._check_window()
-                self._assign_recovery_token(transaction)
+                self._assign_recovery_token(route, transaction)
             except _FailedAttempt as failure:
                 if not failure.is_retryable:
                     results[index] = _make_error(failure.details, transaction)
@@ -451,46 +472,47 @@ class Client:
                     results[pending_index] = _make_error(failure.details, operation if isinstance(operation, Transaction) else None)
                 raise
 
-    def _send_transaction(self, transaction: Transaction) -> WriteResult:
+    def _send_transaction(self, route: Route, transaction: Transaction) -> WriteResult:
         transaction._check_window()
-        self._assign_recovery_token(transaction)
+        self._assign_recovery_token(route, transaction)
         transaction._start_attempt()
         try:
-            result = json.loads(self._send_call("/v1/txn", json.dumps(transaction._document).encode(), {}, [transaction])[0])
+            result = json.loads(self._send_call(route, "/v1/txn", json.dumps(transaction._document).encode(), {}, [transaction])[0])
         except _FailedAttempt as failure:
             failure.is_retryable |= transaction._record_failure(failure.details)
             raise
-        self._record_response(result)
+        self._record_response(route.cluster_id, result)
         return transaction._record_success(result)
 
-    def _send_batch(self, pending: dict[int, Transaction | bytes | str], results: list[BatchResult], headers: dict[str, str]) -> None:
+    def _send_batch(self, route: Route, pending: dict[int, Transaction | bytes | str], results: list[BatchResult], headers: dict[str, str]) -> None:
         """Removes each finished operation from pending, and raises a _FailedAttempt unless that leaves none."""
-        self._assign_batch_tokens(pending, results)
+        self._assign_batch_tokens(route, pending, results)
         if not pending:
             return
         transactions = [operation for operation in pending.values() if isinstance(operation, Transaction)]
         for transaction in transactions:
             transaction._start_attempt()
         request = [{"transaction": each._document} if isinstance(each, Transaction) else {"get": _encode_field("key", each)} for each in pending.values()]
-        endpoint_index, is_call_retryable = self._endpoint_index, False
+        is_call_retryable = False
         try:
-            documents = json.loads(self._send_call("/v1/batch", json.dumps({"operations": request}).encode(), headers, transactions)[0])["results"]
+            documents = json.loads(self._send_call(route, "/v1/batch", json.dumps({"operations": request}).encode(), headers, transactions)[0])["results"]
         except _FailedAttempt as failure:
             documents, is_call_retryable = [{"error": failure.details}] * len(pending), failure.is_retryable
         retry_details = None
         for (index, operation), document in zip(list(pending.items()), documents):
+            self._record_response(route.cluster_id, next(iter(document.values())))
             results[index], is_retryable = self._convert_batch_result(operation, document)
             if is_retryable or is_call_retryable:
                 retry_details = document["error"]
             else:
                 del pending[index]
         if retry_details:
-            self._skip_endpoint(endpoint_index)
+            if not is_call_retryable and retry_details["code"] in _RETRYABLE_CODES:
+                self._get_process_state().selector.record_failure(route, retry_details["code"])
             raise _FailedAttempt(retry_details, True)
 
     def _convert_batch_result(self, operation: Transaction | bytes | str, document: dict[str, Any]) -> tuple[BatchResult, bool]:
         """Also returns whether the operation must be repeated."""
-        self._record_response(next(iter(document.values())))
         details = document.get("error")
         if isinstance(operation, Transaction):
             if not details:
@@ -501,13 +523,15 @@ class Client:
             return _decode_item(document["item"]), False
         return None if details["code"] == "not_found" else _make_error(details, None), details["code"] in _RETRYABLE_CODES
 
-    def _run_with_retries(self, attempt: Callable[[], _Result], transaction: Transaction | None = None) -> _Result:
-        deadline, delay = time.monotonic() + self._retry_timeout, 0.02
+    def _run_with_retries(self, attempt: Callable[[Route], _Result], transaction: Transaction | None = None) -> _Result:
+        route, delay = Route(time.monotonic() + self._retry_timeout), 0.02
         while True:
             try:
-                return attempt()
+                result = attempt(route)
+                self._get_process_state().selector.record_success(route)
+                return result
             except _FailedAttempt as failure:
-                if not failure.is_retryable or time.monotonic() >= deadline:
+                if not failure.is_retryable or time.monotonic() >= route.deadline:
                     raise _make_error(failure.details, transaction) from None
                 self._report_retry(failure.details)
             time.sleep(random.uniform(delay / 2, delay))
@@ -516,67 +540,99 @@ class Client:
     def _get_process_state(self) -> _ProcessState:
         """Compares process IDs, because a server that forks in C runs no hook of os.register_at_fork."""
         if self._process_state.process_id != os.getpid():
-            self._process_state = _ProcessState(len(self._endpoints))
+            self._process_state = _ProcessState(len(self._endpoints), self._probe_endpoint)
         return self._process_state
 
-    def _skip_endpoint(self, index: int) -> None:
+    def _record_response(self, cluster_id: str, document: dict[str, Any]) -> None:
+        """Takes an empty cluster_id from a server of an earlier release."""
         with self._get_process_state().lock:
-            if self._endpoint_index == index:
-                self._endpoint_index = (index + 1) % len(self._endpoints)
-
-    def _record_response(self, document: dict[str, Any]) -> None:
-        with self._get_process_state().lock:
-            self._recovery_token = document.get("recovery_token") or self._recovery_token
+            known_id, known_token = self._cluster_token
+            if cluster_id and cluster_id != known_id:
+                self.highest_state_id = 0 if known_id else self.highest_state_id
+                known_id, known_token = cluster_id, 0
+            self._cluster_token = known_id, document.get("recovery_token") or known_token
             self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
 
     def _send_call(
-        self, path: str, body: bytes | None, headers: dict[str, str], transactions: Sequence[Transaction] = (),
+        self, route: Route, path: str, body: bytes | None, headers: dict[str, str], transactions: Sequence[Transaction] = (),
     ) -> tuple[bytes, http.client.HTTPMessage]:
-        """Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs."""
-        with self._get_process_state().connection_limit:
-            for transaction in transactions:  # That wait has no bound. The next attempt fails only the expired transactions of a batch.
-                transaction._check_window(is_retryable=True)
-            return self._call_current_endpoint(path, body, headers)
-
-    def _call_current_endpoint(self, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[bytes, http.client.HTTPMessage]:
-        """Sends one POST with body, or one GET without. A retryable failure selects the next endpoint."""
-        index = self._endpoint_index
+        """Sends one POST with body, or one GET without."""
+        if body and len(body) > _MAX_DOCUMENT_SIZE:
+            raise _make_refusal("limit_exceeded", f"document size={len(body)}, expected at most {_MAX_DOCUMENT_SIZE}")
+        if cluster_ids := ",".join({transaction._cluster_id for transaction in transactions} - {""}):
+            headers = headers | {"If-Twinkv-Cluster-Id": cluster_ids}
+        state = self._get_process_state()
+        if not state.connection_limit.acquire(timeout=max(route.deadline - time.monotonic(), self._call_timeout)):
+            raise _make_refusal("overloaded", f"all {_MAX_CONNECTION_COUNT} connections of the client were busy for retry_timeout={self._retry_timeout}")
         try:
-            response, content = self._exchange_messages(index, path, body, headers)
+            state.selector.start_call(route)  # It follows that wait, because the calls that held a connection may have left their endpoint.
+            with self._record_call_failure(route):
+                response, content = self._exchange_messages(route.index, path, body, headers, transactions)
+                route.cluster_id = response.headers.get("Twinkv-Cluster-Id", "")
+                self._record_response(route.cluster_id, {"recovery_token": int(response.headers.get("Twinkv-Recovery-Token") or 0)})
+                if response.status == 200:
+                    return content, response.headers
+                failure = _parse_failure(response.status, content)
+                self._record_response(route.cluster_id, failure.details)
+                raise failure
+        finally:
+            state.connection_limit.release()
+
+    @contextlib.contextmanager
+    def _record_call_failure(self, route: Route, *, is_stream: bool = False) -> Iterator[None]:
+        """Converts the errors of a connection. After a retryable failure, route continues at another endpoint."""
+        try:
+            yield
+            return
+        except _FailedAttempt as error:
+            failure = error
+        except ssl.SSLCertVerificationError as error:
+            route.untrusted_indexes.add(route.index)
+            message = f"{self._endpoints[route.index].netloc}: {error!r}"
+            failure = _make_refusal("connection_failed", message, is_retryable=len(route.untrusted_indexes) < len(self._endpoints))
         except (OSError, http.client.HTTPException) as error:
-            self._close_idle_connections(index)
-            failure = self._convert_connection_error(index, error)
-        else:
-            self._record_response({"recovery_token": int(response.headers.get("Twinkv-Recovery-Token", 0))})
-            if response.status == 200:
-                return content, response.headers
-            failure = _FailedAttempt(_parse_error(response.status, content), response.status in _RETRYABLE_STATUSES)
-            self._record_response(failure.details)
-        if failure.is_retryable:
-            self._skip_endpoint(index)
-        raise failure
+            self._close_idle_connections(route.index)
+            message = f"{self._endpoints[route.index].netloc}: {error!r}"
+            failure = _FailedAttempt({"code": "connection_failed", "outcome": "outcome-unknown", "message": message}, True)
+        if failure.is_retryable:  # A stream continues with a new route, which starts at the current endpoint.
+            self._get_process_state().selector.record_failure(route, "connection_failed" if is_stream else failure.details["code"])
+        raise failure from None
 
-    def _convert_connection_error(self, index: int, error: Exception) -> _FailedAttempt:
-        return _FailedAttempt(
-            {"code": "connection_failed", "outcome": "outcome-unknown", "message": f"{self._endpoints[index].netloc}: {error!r}"},
-            not isinstance(error, ssl.SSLCertVerificationError))
-
-    def _open_connection(self, index: int) -> http.client.HTTPConnection:
+    def _open_connection(self, index: int, timeout: float) -> http.client.HTTPConnection:
         url = self._endpoints[index]
         if url.scheme == "https":
-            return http.client.HTTPSConnection(url.netloc, timeout=self._call_timeout, context=self._ssl_context)
-        return http.client.HTTPConnection(url.netloc, timeout=self._call_timeout)
+            return _NodeConnection(url.netloc, timeout=timeout, context=self._ssl_context)
+        return http.client.HTTPConnection(url.netloc, timeout=timeout)
 
-    def _exchange_messages(self, index: int, path: str, body: bytes | None, headers: dict[str, str]) -> tuple[http.client.HTTPResponse, bytes]:
+    def _probe_endpoint(self, index: int) -> bool:
+        try:
+            with contextlib.closing(self._open_connection(index, PROBE_TIMEOUT_SECONDS)) as connection:
+                connection.request("GET", "/readyz")
+                with connection.getresponse() as response:
+                    return response.status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+
+    def _exchange_messages(
+        self, index: int, path: str, body: bytes | None, headers: dict[str, str], transactions: Sequence[Transaction],
+    ) -> tuple[http.client.HTTPResponse, bytes]:
         idle_connections = self._get_process_state().idle_connections[index]
         try:
             connection = idle_connections.get_nowait()
         except queue.Empty:
-            connection = self._open_connection(index)
+            connection = self._open_connection(index, self._call_timeout)
         try:
-            connection.request("GET" if body is None else "POST", path, body, headers)
+            if connection.sock is None:
+                connection.connect()
+            for transaction in transactions:  # No wait follows. The next attempt fails only the expired transactions of a batch.
+                transaction._check_window(is_retryable=True)
+            # A server that refuses a request closes the connection without reading the body, and its response has the cause.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
-            content = response.read()
+            has_size = response.length is not None or response.chunked
+            if not (content := response.read()) and not has_size:  # http.client accepts truncated headers.
+                raise http.client.IncompleteRead(content)
         except BaseException:
             connection.close()
             raise
@@ -591,12 +647,24 @@ class Client:
             pass
 
 
-def _parse_error(status: int, content: bytes) -> dict[str, Any]:
+class _NodeConnection(http.client.HTTPSConnection):
+    """Refuses a server with another role, because the authority also issues the arbiter's certificate."""
+
+    def connect(self) -> None:
+        super().connect()
+        subject = (self.sock.getpeercert() or {}).get("subject", ())
+        roles = [value for attributes in subject for name, value in attributes if name == "organizationalUnitName"]
+        if self.sock.context.verify_mode != ssl.CERT_NONE and roles != ["node"]:
+            self.close()
+            raise ssl.SSLCertVerificationError(f"the server's certificate has roles={roles}, expected ['node']")
+
+
+def _parse_failure(status: int, content: bytes) -> _FailedAttempt:
     """Returns the error document in content. A load balancer's response has none."""
     try:
         document = json.loads(content)
     except ValueError:
         document = None
-    if isinstance(document, dict) and "code" in document and "outcome" in document:
-        return document
-    return {"code": "unexpected_response", "outcome": "outcome-unknown", "message": f"status={status} body={content[:200]!r}"}
+    if not (isinstance(document, dict) and "code" in document and "outcome" in document):
+        document = {"code": "unexpected_response", "outcome": "outcome-unknown", "message": f"status={status} body={content[:200]!r}"}
+    return _FailedAttempt(document, status in _RETRYABLE_STATUSES or document["code"] in _RETRYABLE_CODES)

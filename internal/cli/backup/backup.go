@@ -53,7 +53,7 @@ func addBackupFlags(command *cobra.Command) *backupFlags {
 	f := &backupFlags{}
 	command.Flags().IntVar(&f.options.Concurrency, "concurrency", defaultBackupConcurrency, "number of shards in progress")
 	command.Flags().StringVar(&f.rateLimit, "rate-limit", "0", "bytes of keys and values per second, such as 200MiB; 0 means no limit")
-	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard may stay unavailable")
+	command.Flags().DurationVar(&f.options.RetryTimeout, "retry-timeout", time.Minute, "how long a shard or object storage may stay unavailable")
 	return f
 }
 
@@ -71,6 +71,7 @@ func (f *backupFlags) buildOptions(command *cobra.Command) (backup.Options, erro
 	case options.RetryTimeout < 0:
 		return options, cmdutil.NewUsageError("--retry-timeout=%s: must not be negative", options.RetryTimeout)
 	}
+	command.SetContext(filestore.WithRetryTimeout(command.Context(), options.RetryTimeout))
 	reportedAt := time.Now()
 	options.ReportProgress = func(progress backup.Progress) {
 		if time.Since(reportedAt) >= backupProgressInterval || progress.FinishedCount == progress.ShardCount {

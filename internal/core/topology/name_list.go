@@ -62,3 +62,13 @@ func (t *Topology) IsNameInUse(name string, settings *Settings) bool {
 func (t *Topology) ListUnusedNames(names []string, settings *Settings) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return t.IsNameInUse(name, settings) })
 }
+
+// ListRemovedNames returns the names of the removed nodes that no member of t has.
+func (t *Topology) ListRemovedNames() (names []string) {
+	for _, node := range t.Nodes {
+		if node.State == NodeRemoved && !t.IsNameInUse(node.Name, &Settings{}) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

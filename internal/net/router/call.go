@@ -12,10 +12,11 @@ import (
 
 // The failures that end a Call without a final Response.
 var (
-	ErrClosed      = errors.New("the client is closed")
-	ErrQueueFull   = errors.New("the client's pending requests exceed MaxPendingSize")
-	ErrTimeout     = errors.New("the shard's leader did not answer before the deadline")
-	ErrUnavailable = errors.New("no leader accepted the request before the deadline")
+	ErrClosed         = errors.New("the client is closed")
+	ErrQueueFull      = errors.New("the client's pending requests exceed MaxPendingSize")
+	ErrTimeout        = errors.New("the shard's leader did not answer before the deadline")
+	ErrUnavailable    = errors.New("no leader accepted the request before the deadline")
+	ErrClusterChanged = errors.New("another cluster has replaced the client's at its endpoints")
 )
 
 // The reasons for a retry. ErrUnavailable wraps the most informative one.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -140,7 +141,7 @@ func (r *retryQueues) queueCall(call *Call, kind queueKind, isLocked bool) {
 	}
 	call.hopCount, call.isProbe, call.queueKind = 0, false, kind
 	queue.refused, queue.isLocked = true, isLocked
-	isExpiring := call.deadline <= queue.nextProbe
+	isExpiring := call.deadline <= queue.nextProbe || errors.Is(r.router.getClusterMismatch(), ErrClusterChanged)
 	if !isExpiring {
 		queue.calls = append(queue.calls, call)
 	}
@@ -246,12 +247,28 @@ func (r *Router) expireCall(call *Call) {
 		r.finishCall(call, call.expiry.response, nil)
 		return
 	}
-	if mismatch := r.mismatch.Load(); mismatch != nil && *mismatch != nil {
-		call.cause = *mismatch
+	if mismatch := r.getClusterMismatch(); errors.Is(mismatch, ErrClusterChanged) {
+		r.finishCall(call, nil, mismatch)
+		return
+	} else if mismatch != nil {
+		call.cause = mismatch
+	} else if errors.Is(call.cause, errUnreachable) {
+		call.cause = r.explainUnreachableShard(call.Request.Shard)
 	}
 	if call.cause == nil {
 		r.finishCall(call, nil, ErrUnavailable)
 		return
 	}
 	r.finishCall(call, nil, fmt.Errorf("%w: %w", ErrUnavailable, call.cause))
+}
+
+// explainUnreachableShard adds the cause of a failed handshake, such as an expired certificate, to errUnreachable.
+func (r *Router) explainUnreachableShard(shard base.ShardID) error {
+	current := r.GetTopology()
+	for _, id := range current.Layouts[shard] {
+		if err := r.GetHandshakeError(id); err != nil {
+			return fmt.Errorf("%w: node=%s: %v", errUnreachable, current.FindNode(id).Name, err) //nolint:errorlint // The code of the Call does not depend on err.
+		}
+	}
+	return errUnreachable
 }

@@ -74,8 +74,15 @@ func New(options Options) *Router {
 }
 
 // SetClusterMismatch gives the cause of the Calls that expire from now on: the nodes belong to another cluster.
-// Nil clears it.
+// With an ErrClusterChanged, Calls expire at their first refusal. Nil clears it.
 func (r *Router) SetClusterMismatch(cause error) { r.mismatch.Store(&cause) }
+
+func (r *Router) getClusterMismatch() error {
+	if cause := r.mismatch.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
 
 // GetEnvironment returns Options.Environment.
 func (r *Router) GetEnvironment() Environment { return r.options.Environment }

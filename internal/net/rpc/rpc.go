@@ -35,6 +35,8 @@ type Endpoints struct {
 	Addresses []string
 	// TLS is nil for plaintext.
 	TLS security.ConfigSource
+	// Credentials are the source of TLS if LoadEndpoints has set that, and otherwise nil.
+	Credentials *security.Credentials
 	// ServerRole is the role that a server's certificate must have. The zero value means security.RoleNode.
 	ServerRole security.Role
 	// AllowPlaintext permits addresses other than loopback without TLS.
@@ -59,7 +61,7 @@ func LoadEndpoints(file *clientfile.Client, overrides security.Files) (Endpoints
 		return endpoints, nil
 	}
 	loaded, err := security.LoadClient(files)
-	endpoints.TLS = loaded.GetConfigSource()
+	endpoints.TLS, endpoints.Credentials = loaded.GetConfigSource(), loaded
 	return endpoints, err
 }
 

@@ -1,11 +1,13 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
+	"slices"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -28,7 +30,7 @@ func (c *Credentials) GetConfigSource() ConfigSource {
 	}
 }
 
-// verifyServer refuses a revoked name, and the other services and clusters to which a shared authority issues certificates.
+// verifyServer refuses a revoked name or certificate, and the other services and clusters to which a shared authority issues certificates.
 func (c *Credentials) verifyServer(m *material, state tls.ConnectionState) error {
 	identity, err := ParseIdentity(state.PeerCertificates[0])
 	if err == nil && (identity.ClusterName != m.identity.ClusterName || identity.Role != RoleNode && identity.Role != RoleArbiter) {
@@ -38,7 +40,28 @@ func (c *Credentials) verifyServer(m *material, state tls.ConnectionState) error
 	if err == nil && c.GetRevocationFlag(identity.Name).Load() && !c.isCurrentArbiter(identity) {
 		err = MakeRevocationError(identity.Name)
 	}
-	return wrapVerificationError(state, err)
+	return wrapVerificationError(state, cmp.Or(err, m.revoked.checkChain(state.PeerCertificates)))
+}
+
+// RefuseRemovedNodes returns a source that also refuses each server with a name of getNames. It is nil if source is.
+func (source ConfigSource) RefuseRemovedNodes(getNames func() []string) ConfigSource {
+	if source == nil {
+		return nil
+	}
+	return func() *tls.Config {
+		config := source().Clone()
+		verifyConnection := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error {
+			if name := state.PeerCertificates[0].Subject.CommonName; slices.Contains(getNames(), name) {
+				return wrapVerificationError(state, fmt.Errorf("the server has the certificate of the removed node=%q", name))
+			}
+			if verifyConnection == nil {
+				return nil
+			}
+			return verifyConnection(state)
+		}
+		return config
+	}
 }
 
 // wrapVerificationError returns nil for a nil err.

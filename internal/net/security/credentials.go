@@ -24,7 +24,7 @@ const (
 
 // Files are the paths of one identity's PEM files.
 type Files struct {
-	// Authority holds every trusted root certificate.
+	// Authority holds every trusted root certificate, and any revocation lists.
 	Authority   string
 	Certificate string
 	Key         string
@@ -43,6 +43,7 @@ func LocateFiles(directory, name string) Files {
 type material struct {
 	contents    [3][]byte
 	roots       *x509.CertPool
+	revoked     revocationLists
 	certificate tls.Certificate
 	identity    Identity
 	resumption  resumptionState
@@ -58,6 +59,7 @@ type Credentials struct {
 	// check is a further condition on the certificate of a server. It is nil in a client.
 	check      func(*material) error
 	revocation revocationState
+	clients    clientExpiries
 
 	mutex     sync.Mutex // Guards the fields below.
 	current   *material
@@ -104,6 +106,9 @@ func (c *Credentials) reloadFiles() (err error) {
 		return nil
 	}
 	if loaded.roots, err = parseAuthorities(loaded.contents[0]); err != nil {
+		return fmt.Errorf("%s %w", c.files.Authority, err)
+	}
+	if loaded.revoked, err = parseRevocationLists(loaded.contents[0]); err != nil {
 		return fmt.Errorf("%s %w", c.files.Authority, err)
 	}
 	if loaded.certificate, err = tls.X509KeyPair(loaded.contents[1], loaded.contents[2]); err != nil {
@@ -172,12 +177,15 @@ func verifyChain(chain []*x509.Certificate, roots *x509.CertPool, usage x509.Ext
 	}
 	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
 	for _, path := range paths {
-		first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
-		if first.NotAfter.After(expiry) {
-			expiry = first.NotAfter
+		if end := findChainExpiry(path); end.After(expiry) {
+			expiry = end
 		}
 	}
 	return expiry, err
+}
+
+func findChainExpiry(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 
 func (c *Credentials) getMaterial() *material {

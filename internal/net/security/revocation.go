@@ -1,6 +1,7 @@
 package security
 
 import (
+	"crypto/x509"
 	"fmt"
 	"net"
 	"sync"
@@ -100,12 +101,14 @@ func (c *Credentials) CheckConnectionRole(conn net.Conn, required Role) error {
 	return err
 }
 
-func (c *Credentials) checkRevocation(identity Identity, remoteAddress net.Addr) error {
-	if !c.GetRevocationFlag(identity.Name).Load() {
-		return nil
+func (c *Credentials) checkRevocation(identity Identity, chain []*x509.Certificate, remoteAddress net.Addr) error {
+	err := c.getMaterial().revoked.checkChain(chain)
+	if c.GetRevocationFlag(identity.Name).Load() {
+		err = MakeRevocationError(identity.Name)
 	}
-	err := MakeRevocationError(identity.Name)
-	c.reportRefusal(identity, remoteAddress, err)
+	if err != nil {
+		c.reportRefusal(identity, remoteAddress, err)
+	}
 	return err
 }
 

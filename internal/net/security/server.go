@@ -22,7 +22,13 @@ func (c *Credentials) prepareServer(conn net.Conn, isDelayable bool) (net.Conn, 
 	config.WrapSession = current.resumption.ticketKeys.EncryptTicket
 	config.UnwrapSession = current.resumption.ticketKeys.DecryptTicket
 	var identity Identity
-	checkRevocation := func(tls.ConnectionState) error { return c.checkRevocation(identity, conn.RemoteAddr()) }
+	checkRevocation := func(state tls.ConnectionState) error {
+		if err := c.checkRevocation(identity, state.PeerCertificates, conn.RemoteAddr()); err != nil {
+			return err
+		}
+		c.clients.recordConnection(identity.Name)
+		return nil
+	}
 	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if identity, err = (Caller{&state}).GetIdentity(); err != nil {
 			return err
@@ -33,7 +39,11 @@ func (c *Credentials) prepareServer(conn net.Conn, isDelayable bool) (net.Conn, 
 		if isDelayable {
 			c.waitForRevocations(identity.Role)
 		}
-		return checkRevocation(state)
+		if err := checkRevocation(state); err != nil {
+			return err
+		}
+		c.clients.recordHandshake(identity, state.VerifiedChains[0])
+		return nil
 	}
 	accepted := &revalidatedConn{
 		handshakeLimitedConn: limitHandshake(conn, conn.LocalAddr().String()), usage: x509.ExtKeyUsageClientAuth,

@@ -11,7 +11,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
-// AddPlacement fills the cluster version, primary site, nodes and layouts of message.
+// AddPlacement fills the cluster version, primary site, nodes, removed names and layouts of message.
 func AddPlacement(message *twinkvv1.ShardMap, source *topology.Topology) {
 	message.PrimarySite, message.ClusterVersion = uint32(source.PrimarySite), uint32(source.ClusterVersion)
 	for _, node := range source.Nodes {
@@ -21,6 +21,9 @@ func AddPlacement(message *twinkvv1.ShardMap, source *topology.Topology) {
 				StreamAddress: node.Addresses.Stream, GrpcAddress: node.Addresses.GRPC,
 			})
 		}
+	}
+	if source.ClusterVersion >= version.V6 {
+		message.RemovedNodeNames = source.ListRemovedNames()
 	}
 	message.Layouts = make([]uint32, 0, len(source.Layouts)*topology.SlotCount)
 	for _, layout := range source.Layouts {

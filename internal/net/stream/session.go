@@ -176,7 +176,7 @@ func (s *session) refuseFrame(header frameHeader, code command.Code) error {
 
 func (s *session) addRequest(header frameHeader, payload []byte) {
 	current := s.server.backend.GetTopology()
-	if current == nil || current.ClusterID != s.clusterID {
+	if current == nil || current.ClusterID != s.clusterID || s.guard.isRemovedNode(current) {
 		s.refuseRequest(header.tag, command.CodeNotServing)
 		return
 	}

@@ -2,11 +2,13 @@ package stream
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/net/access"
 	"github.com/puvela/twinkv/internal/net/security"
 )
@@ -19,6 +21,9 @@ type sessionGuard struct {
 	mayWrite bool
 	// getCount and writeCount are not yet in the totals, which all connections of an identity share.
 	getCount, writeCount int
+	// isRemoved is the result of isRemovedNode for checkedTopology.
+	checkedTopology *topology.Topology
+	isRemoved       bool
 
 	// scanCount is the size of scans, so that other responses need no lock.
 	scanCount atomic.Int64
@@ -31,6 +36,15 @@ func (g *sessionGuard) open(log *access.Log, connection net.Conn) {
 	caller := security.GetConnectionCaller(connection)
 	g.guard, g.mayWrite = log.NewGuard(caller, connection.RemoteAddr().String()), caller.CheckRole(security.RoleWrite) == nil
 	g.identity, _ = caller.GetIdentity() // It is zero without TLS.
+}
+
+// isRemovedNode reports whether the caller is a node that current has removed. Such a node may not know that, and may have missed
+// the revocation of the certificates whose requests it forwards.
+func (g *sessionGuard) isRemovedNode(current *topology.Topology) bool {
+	if g.identity.Role == security.RoleNode && current != g.checkedTopology {
+		g.checkedTopology, g.isRemoved = current, slices.Contains(current.ListRemovedNames(), g.identity.Name)
+	}
+	return g.isRemoved
 }
 
 func (g *sessionGuard) checkWriteRole() error {

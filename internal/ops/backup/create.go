@@ -105,7 +105,11 @@ func (c *creator) runAuditedCopy(ctx context.Context, source Cluster, options Op
 			return Totals{}, err
 		}
 		c.isFinished = true
-		return m.Totals, c.directory.RemoveFiles(unfinishedName)
+		// The manifest supersedes the marker, so a bucket that refuses deletes can take backups.
+		if err := c.directory.RemoveFiles(unfinishedName); !errors.Is(err, filestore.ErrUnavailable) {
+			return m.Totals, err
+		}
+		return m.Totals, nil
 	})
 }
 

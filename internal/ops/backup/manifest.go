@@ -31,7 +31,7 @@ const (
 	// revocationFormatVersion is that of a manifest with Revocations.
 	revocationFormatVersion = 8
 	manifestName            = "manifest.json"
-	// unfinishedName is an empty file that exists until the manifest does. It tells a backup that was killed from one
+	// unfinishedName is a file that exists at least until the manifest does. It tells a backup that was killed from one
 	// that has lost its manifest.
 	unfinishedName = "unfinished"
 )

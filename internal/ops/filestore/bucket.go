@@ -4,18 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -26,46 +25,11 @@ import (
 const (
 	// partSize bounds the memory of an upload. With the protocol's 10,000 parts, a file can have 78 GiB.
 	partSize = 8 << 20
-	// maxAttemptCount bounds the attempts of a download without progress, and of a conditional write.
+	// maxAttemptCount bounds the attempts of a conditional write that conflicts with others.
 	maxAttemptCount = 10
-	// stallTimeout bounds each write of a request and each read of a download. The transfer then continues on another connection.
-	stallTimeout = 30 * time.Second
 	// removalTimeout bounds RemoveFiles.
 	removalTimeout = 5 * time.Minute
-	// maxIdleConnectionCount keeps a connection for each file in progress.
-	maxIdleConnectionCount = 256
 )
-
-// getTransport returns the connections that all buckets share.
-var getTransport = sync.OnceValues(func() (*http.Transport, error) {
-	transport, err := minio.DefaultTransport(true)
-	if err == nil {
-		transport.MaxIdleConnsPerHost = maxIdleConnectionCount
-		addWriteTimeout(transport)
-	}
-	return transport, err
-})
-
-// addWriteTimeout covers the time before transport.ResponseHeaderTimeout, which starts once a request has been written.
-func addWriteTimeout(transport *http.Transport) {
-	dial := transport.DialContext
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return writeTimeoutConnection{connection}, nil
-	}
-}
-
-type writeTimeoutConnection struct{ net.Conn }
-
-func (c writeTimeoutConnection) Write(buffer []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(buffer)
-}
 
 // bucketDirectory implements Directory.
 type bucketDirectory struct {
@@ -90,22 +54,28 @@ func openBucket(ctx context.Context, location string) (*bucketDirectory, error) 
 	if value, err := secrets.GetWithContext(nil); err != nil || value.AccessKeyID == "" {
 		return nil, fmt.Errorf("%s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE", location)
 	}
+	if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return nil, fmt.Errorf("%s: %w", location, err)
+	}
 	transport, err := getTransport()
 	if err != nil {
 		return nil, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: secrets, Secure: endpoint.Scheme == "https", Region: chooseRegion(endpoint), Transport: transport,
+		Creds: secrets, Secure: endpoint.Scheme == "https", Region: chooseRegion(endpoint), Transport: stallGuard{transport},
+		MaxRetries: 1, // repeatRequest replaces the library's attempts.
 	})
 	if err != nil {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL=%.100q: %w", text, err)
 	}
+	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // The library's default would change the host of an AWS endpoint.
 	return &bucketDirectory{context: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
 }
 
-// chooseRegion never returns an empty region, for which the library would ask the server for the bucket's location.
+// chooseRegion never returns an empty region, for which the library would ask the server for the bucket's location. The region of
+// an AWS endpoint takes precedence, because the library sends its requests to the host of the region.
 func chooseRegion(endpoint *url.URL) string {
-	return cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*endpoint), "us-east-1")
+	return cmp.Or(s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), "us-east-1")
 }
 
 func (d *bucketDirectory) GetPath() string {
@@ -118,30 +88,40 @@ func (d *bucketDirectory) classifyError(name string, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	case findErrorResponse(err).Code == minio.NoSuchKey:
 		return fmt.Errorf("%s/%s: %w", d.GetPath(), name, fs.ErrNotExist)
 	default:
 		return fmt.Errorf("%w: %s/%s: %w", ErrUnavailable, d.GetPath(), name, err)
 	}
 }
 
-func isConditionFailure(err error) bool {
+func findErrorResponse(err error) minio.ErrorResponse {
 	response, _ := errors.AsType[minio.ErrorResponse](err)
-	return response.StatusCode == http.StatusPreconditionFailed || response.StatusCode == http.StatusConflict
+	return response
 }
 
+func isConditionFailure(err error) bool {
+	status := findErrorResponse(err).StatusCode
+	return status == http.StatusPreconditionFailed || status == http.StatusConflict
+}
+
+// iterateEntries repeats a failed list from its start, because a page has its objects before its subdirectories.
 func (d *bucketDirectory) iterateEntries(yield func(Entry, error) bool) {
-	for object := range d.client.ListObjectsIter(d.context, d.bucket, minio.ListObjectsOptions{Prefix: d.prefix}) {
-		if object.Err != nil {
-			yield(Entry{}, d.classifyError("", object.Err))
-			return
+	visitedKeys := map[string]bool{}
+	err := repeatRequest(d.context, func() error {
+		for object := range d.client.ListObjectsIter(d.context, d.bucket, minio.ListObjectsOptions{Prefix: d.prefix}) {
+			if object.Err != nil {
+				return object.Err
+			}
+			name, isDirectory := strings.CutSuffix(strings.TrimPrefix(object.Key, d.prefix), "/")
+			if name != "" && !visitedKeys[object.Key] && !yield(Entry{Name: name, IsDirectory: isDirectory, ModifiedAt: object.LastModified}, nil) {
+				return nil
+			}
+			visitedKeys[object.Key] = true
 		}
-		name, isDirectory := strings.CutSuffix(strings.TrimPrefix(object.Key, d.prefix), "/")
-		if name != "" && !yield(Entry{Name: name, IsDirectory: isDirectory, ModifiedAt: object.LastModified}, nil) {
-			return
-		}
-	}
-	if err := d.context.Err(); err != nil { // The library can end the list silently.
+		return d.context.Err() // The library can end the list silently.
+	})
+	if err != nil {
 		yield(Entry{}, d.classifyError("", err))
 	}
 }
@@ -164,11 +144,16 @@ func (d *bucketDirectory) ListFiles() (names []string, _ error) {
 }
 
 func (d *bucketDirectory) OpenFile(name string, offset int64) (io.ReadCloser, error) {
-	file := &download{directory: d, name: name, offset: offset}
-	if err := file.sendRequest(); err != nil {
+	file, err := d.startDownload(name, offset)
+	if err != nil {
 		return nil, err
 	}
 	return file, nil
+}
+
+func (d *bucketDirectory) startDownload(name string, offset int64) (*download, error) {
+	file := &download{directory: d, name: name, offset: offset}
+	return file, d.classifyError(name, repeatRequest(d.context, file.sendRequest))
 }
 
 // download continues after a broken or stalled connection, because a restore can leave one idle for minutes.
@@ -176,7 +161,7 @@ type download struct {
 	directory *bucketDirectory
 	name      string
 	offset    int64
-	// body has the object with etag, from offset on.
+	// body has the object with etag, from offset on. It is nil after a failure.
 	body io.ReadCloser
 	etag string
 }
@@ -197,68 +182,72 @@ func (f *download) sendRequest() error {
 	if err == nil {
 		f.body, f.etag = body, info.ETag
 	}
-	return d.classifyError(f.name, err)
+	return err
 }
 
-func (f *download) Read(buffer []byte) (int, error) {
-	for attemptCount := 1; ; attemptCount++ {
-		size, err := f.readBody(buffer)
+func (f *download) Read(buffer []byte) (size int, _ error) {
+	var end error
+	err := repeatRequest(f.directory.context, func() (err error) {
+		if f.body == nil {
+			if err := f.sendRequest(); err != nil {
+				return err
+			}
+		}
+		size, err = f.body.Read(buffer)
 		f.offset += int64(size)
-		switch {
-		case errors.Is(err, io.EOF):
-			return size, io.EOF
-		case err == nil || size > 0: // The next call gets any error again.
-			return size, nil
-		case attemptCount == maxAttemptCount:
-			return 0, f.directory.classifyError(f.name, err)
+		if errors.Is(err, io.EOF) {
+			end, err = io.EOF, nil
+		} else if err != nil {
+			_ = f.Close() // It has only been read.
 		}
-		_ = f.body.Close() // It has only been read.
-		if err := f.sendRequest(); err != nil {
-			return 0, err
+		if size > 0 {
+			return nil
 		}
-	}
+		return err
+	})
+	return size, cmp.Or(f.directory.classifyError(f.name, err), end)
 }
 
-// readBody closes the body after stallTimeout, which ends the read.
-func (f *download) readBody(buffer []byte) (int, error) {
+func (f *download) Close() error {
 	body := f.body
-	timer := time.AfterFunc(stallTimeout, func() { _ = body.Close() })
-	size, err := body.Read(buffer)
-	if !timer.Stop() && err != nil {
-		err = fmt.Errorf("no data has arrived for stallTimeout=%s", stallTimeout)
+	if f.body = nil; body == nil {
+		return nil
 	}
-	return size, err
+	return body.Close()
 }
-
-func (f *download) Close() error { return f.body.Close() }
 
 // WriteFile needs one request for a file of less than partSize.
 func (d *bucketDirectory) WriteFile(name string, content io.Reader) error {
-	var start bytes.Buffer
-	if _, err := io.CopyN(&start, content, partSize); errors.Is(err, io.EOF) {
-		return d.putObject(name, start.Bytes(), minio.PutObjectOptions{})
+	var part bytes.Buffer
+	if _, err := io.CopyN(&part, content, partSize); errors.Is(err, io.EOF) {
+		return d.putObject(name, part.Bytes(), minio.PutObjectOptions{})
 	} else if err != nil {
 		return err
 	}
-	_, err := d.client.Client.PutObject(d.context, d.bucket, d.prefix+name, io.MultiReader(&start, content), -1,
-		minio.PutObjectOptions{PartSize: partSize, SendContentMd5: true})
-	return d.classifyError(name, err)
+	return d.uploadInParts(name, &part, content)
 }
 
 func (d *bucketDirectory) putObject(name string, content []byte, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true
-	_, err := d.client.Client.PutObject(d.context, d.bucket, d.prefix+name, bytes.NewReader(content), int64(len(content)), options)
-	return d.classifyError(name, err)
+	return d.classifyError(name, repeatRequest(d.context, func() error {
+		_, err := d.client.Client.PutObject(d.context, d.bucket, d.prefix+name, bytes.NewReader(content), int64(len(content)), options)
+		return err
+	}))
 }
 
+// ClaimDirectory stores a random ID in the marker, by which it recognizes an attempt whose response was lost.
 func (d *bucketDirectory) ClaimDirectory(markerName string) error {
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
-	err := d.putObject(markerName, nil, options)
-	if isConditionFailure(err) {
-		return fmt.Errorf("%s/%s: %w", d.GetPath(), markerName, fs.ErrExist)
+	writerID := []byte(rand.Text())
+	err := d.putObject(markerName, writerID, options)
+	if !isConditionFailure(err) {
+		return err
 	}
-	return err
+	if content, err := ReadFile(d, markerName); bytes.Equal(content, writerID) || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return fmt.Errorf("%s/%s: %w", d.GetPath(), markerName, fs.ErrExist)
 }
 
 func (d *bucketDirectory) CommitFile(name string, content []byte) error {
@@ -277,8 +266,7 @@ func (d *bucketDirectory) AppendToFile(name string, makeSuffix func([]byte) ([]b
 func (d *bucketDirectory) tryAppend(name string, makeSuffix func([]byte) ([]byte, error)) error {
 	var content []byte
 	var options minio.PutObjectOptions
-	file := &download{directory: d, name: name}
-	switch err := file.sendRequest(); {
+	switch file, err := d.startDownload(name, 0); {
 	case errors.Is(err, fs.ErrNotExist):
 		options.SetMatchETagExcept("*")
 	case err != nil:
@@ -304,14 +292,16 @@ func (d *bucketDirectory) RemoveFiles(names ...string) error {
 		for index := 0; index < len(names) && yield(minio.ObjectInfo{Key: d.prefix + names[index]}); index++ {
 		}
 	}
-	results, err := d.client.RemoveObjectsWithIter(ctx, d.bucket, objects, minio.RemoveObjectsOptions{})
-	if err != nil {
-		return d.classifyError("", err)
-	}
-	for result := range results {
-		if result.Err != nil {
-			return d.classifyError(path.Base(result.ObjectName), result.Err)
+	return d.classifyError("", repeatRequest(ctx, func() error {
+		results, err := d.client.RemoveObjectsWithIter(ctx, d.bucket, objects, minio.RemoveObjectsOptions{})
+		if err != nil {
+			return err
 		}
-	}
-	return d.classifyError("", ctx.Err())
+		for result := range results {
+			if result.Err != nil {
+				return fmt.Errorf("delete %s: %w", path.Base(result.ObjectName), result.Err)
+			}
+		}
+		return ctx.Err()
+	}))
 }

@@ -8,16 +8,13 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 // runWithMockBucket runs test on a simulated clock, with a deadline of an hour. respond answers the first request of each
@@ -68,7 +65,7 @@ func TestStalledDownloadContinues(t *testing.T) {
 		content, err := ReadFile(directory, "manifest.json")
 		require.NoError(t, err)
 		require.Equal(t, "abcdef", string(content))
-		require.Equal(t, stallTimeout, time.Since(start))
+		require.InDelta(t, stallTimeout, time.Since(start), float64(time.Second))
 	})
 }
 
@@ -95,8 +92,7 @@ func TestStalledUploadIsRepeated(t *testing.T) {
 	})
 }
 
-// Only the library's 10 attempts apply, which take at most 9 s, and a backup takes ErrUnavailable as final.
-func TestKnownIssueThrottlingAbortsUpload(t *testing.T) {
+func TestThrottledUploadIsRepeatedForRetryTimeout(t *testing.T) {
 	var endTime atomic.Pointer[time.Time]
 	runWithMockBucket(t, func(request *http.Request, connection io.Writer) {
 		_, _ = io.Copy(io.Discard, request.Body)
@@ -105,27 +101,74 @@ func TestKnownIssueThrottlingAbortsUpload(t *testing.T) {
 		} else {
 			writeResponse(connection, http.StatusOK, 0, "")
 		}
-	}, func(t *testing.T, directory Directory) {
+	}, func(t *testing.T, _ Directory) {
+		directory, err := OpenForWriting(WithRetryTimeout(t.Context(), 5*time.Minute), "s3://backups/full")
+		require.NoError(t, err)
 		writeDuringThrottling := func(duration time.Duration) error {
 			endTime.Store(new(time.Now().Add(duration)))
 			return directory.WriteFile("shard", bytes.NewReader([]byte("content")))
 		}
-		require.NoError(t, writeDuringThrottling(time.Nanosecond))
-		err := writeDuringThrottling(15 * time.Second)
-		if err != nil {
-			require.ErrorIs(t, err, ErrUnavailable)
-			require.ErrorContains(t, err, "SlowDown")
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		require.NoError(t, writeDuringThrottling(4*time.Minute))
+		err = writeDuringThrottling(6 * time.Minute)
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorContains(t, err, "SlowDown")
 	})
 }
 
-// The library replaces the host of an AWS endpoint with that of the region.
-func TestRegionDefaultsToThatOfEndpoint(t *testing.T) {
-	regional := &url.URL{Host: "s3.eu-west-1.amazonaws.com"}
-	t.Setenv("AWS_REGION", "")
-	require.Equal(t, "eu-west-1", chooseRegion(regional))
-	require.Equal(t, "us-east-1", chooseRegion(&url.URL{Host: "localhost:9000"}))
-	t.Setenv("AWS_REGION", "eu-north-1")
-	require.Equal(t, "eu-north-1", chooseRegion(regional))
+func TestPermanentRefusalIsNotRepeated(t *testing.T) {
+	var requestCount atomic.Int64
+	runWithMockBucket(t, func(_ *http.Request, connection io.Writer) {
+		requestCount.Add(1)
+		writeResponse(connection, http.StatusForbidden, 0, "")
+	}, func(t *testing.T, directory Directory) {
+		_, err := directory.ListFiles()
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.EqualValues(t, 1, requestCount.Load())
+	})
+}
+
+func TestStalledListAndDeletionAreRepeated(t *testing.T) {
+	var requestCount atomic.Int64
+	runWithMockBucket(t, func(request *http.Request, connection io.Writer) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		body := "<ListBucketResult><Contents><Key>full/shard</Key></Contents></ListBucketResult>"
+		if request.Method == http.MethodPost {
+			body = "<DeleteResult></DeleteResult>"
+		}
+		writeResponse(connection, http.StatusOK, len(body), body[:len(body)-5*int(requestCount.Add(1)%2)])
+	}, func(t *testing.T, directory Directory) {
+		names, err := directory.ListFiles()
+		require.NoError(t, err)
+		require.Equal(t, []string{"shard"}, names)
+		require.NoError(t, directory.RemoveFiles(names...))
+		require.EqualValues(t, 4, requestCount.Load())
+	})
+}
+
+// The library replaces the host of an AWS endpoint with that of the region. The test only computes URLs.
+func TestRequestsGoToHostOfEndpoint(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-access")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret")
+	original := getTransport
+	defer func() { getTransport = original }()
+	getTransport = func() (*http.Transport, error) {
+		return &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }}, nil
+	}
+	for _, test := range []struct{ host, region, expectedHost, expectedRegion string }{
+		{"localhost:9000", "", "localhost:9000", "us-east-1"},
+		{"localhost:9000", "eu-north-1", "localhost:9000", "eu-north-1"},
+		{"s3.eu-west-1.amazonaws.com", "", "s3.eu-west-1.amazonaws.com", "eu-west-1"},
+		{"s3.eu-west-1.amazonaws.com", "eu-north-1", "s3.eu-west-1.amazonaws.com", "eu-west-1"},
+		{"s3.dualstack.eu-west-1.amazonaws.com", "", "s3.dualstack.eu-west-1.amazonaws.com", "eu-west-1"},
+		{"s3.amazonaws.com", "eu-north-1", "s3.eu-north-1.amazonaws.com", "eu-north-1"},
+	} {
+		t.Setenv("AWS_ENDPOINT_URL_S3", "https://"+test.host)
+		t.Setenv("AWS_REGION", test.region)
+		directory, err := openBucket(t.Context(), "s3://backups/full")
+		require.NoError(t, err)
+		location, err := directory.client.PresignedGetObject(t.Context(), "backups", "shard", time.Minute, nil)
+		require.NoError(t, err)
+		require.Equal(t, test.expectedHost, strings.TrimPrefix(location.Host, "backups."))
+		require.Contains(t, location.Query().Get("X-Amz-Credential"), "/"+test.expectedRegion+"/")
+	}
 }

@@ -6,6 +6,7 @@
 //   - Of concurrent calls of Directory.ClaimDirectory, at most one succeeds. Concurrent calls of AppendToFile are serialized.
 //     Object storage must support conditional writes for both.
 //   - The error for an absent file matches fs.ErrNotExist. Any other failure of object storage matches ErrUnavailable.
+//   - A request to object storage that stalls, is throttled or loses its response is repeated: see WithRetryTimeout.
 package filestore
 
 import (
@@ -41,11 +42,12 @@ type Directory interface {
 	OpenFile(name string, offset int64) (io.ReadCloser, error)
 	// WriteFile creates or replaces a file. After an error, the file may have any content.
 	WriteFile(name string, content io.Reader) error
-	// ClaimDirectory durably creates an empty file, unless another writer has done so.
+	// ClaimDirectory durably creates a marker file, unless another writer has done so.
 	ClaimDirectory(markerName string) error
 	// CommitFile atomically and durably creates a file.
 	CommitFile(name string, content []byte) error
-	// AppendToFile durably adds the result of makeSuffix to a file, which may be absent. It may call makeSuffix again.
+	// AppendToFile durably adds the result of makeSuffix to a file, which may be absent. It may call makeSuffix again,
+	// also with content that has an earlier result.
 	AppendToFile(name string, makeSuffix func(content []byte) ([]byte, error)) error
 	// RemoveFiles durably deletes files in any order, even if the context of the Directory has ended.
 	RemoveFiles(names ...string) error

@@ -16,7 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/internal/dev/workload"
 	"github.com/puvela/twinkv/test/e2e"
@@ -140,12 +139,25 @@ func TestProxyRefusesNonLoopbackAddress(t *testing.T) {
 	}
 }
 
-// TwinkvCertificateExpiring needs this metric.
-func TestKnownIssueProxyOmitsCertificateExpiry(t *testing.T) {
+func TestExpiryOfProxyCertificateIsExportedAndNamed(t *testing.T) {
 	f := e2e.Start(t, devcluster.Options{TLS: true, ShardCount: 1, ControllersPerSite: 1})
-	metrics := requireResponse(t, http.StatusOK, f.StartProxy(), "", "/metrics")
-	require.Contains(t, metrics, "# TYPE twinkv_")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Contains(t, metrics, "twinkv_certificate_expiry_timestamp_seconds")
-	})
+	f.RunWithClusterFile("cert", "issue", "ledger", "--role=write", "--lifetime=15s")
+	proxy := f.StartProxy("--identity=ledger")
+	requireResponse(t, http.StatusNotFound, proxy, "", "/v1/kv/key")
+	require.Contains(t, requireResponse(t, http.StatusOK, proxy, "", "/metrics"), "\ntwinkv_certificate_expiry_timestamp_seconds ")
+	var nodeMetrics []byte
+	for _, node := range f.LoadConfig().Nodes {
+		metrics, err := f.Cluster.Fetch(t.Context(), f.FindServer(node.Name), "/metrics")
+		require.NoError(t, err)
+		nodeMetrics = append(nodeMetrics, metrics...)
+	}
+	require.Contains(t, string(nodeMetrics), `twinkv_client_certificate_expiry_timestamp_seconds{name="ledger"}`)
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		response, err := http.Get("http://" + proxy.HTTPAddress + "/v1/kv/key")
+		require.NoError(collector, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(collector, err)
+		assert.Regexp(collector, "no replica of the shard is reachable.*expired certificate", string(body))
+	}, time.Minute, time.Second)
 }

@@ -37,7 +37,8 @@ func TestMetricsMatchTheAlertsAndTheManual(t *testing.T) {
 
 	alerts, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
-	for _, name := range metricNamePattern.FindAllString(string(alerts), -1) {
+	// The names with job: are those of recording rules.
+	for _, name := range metricNamePattern.FindAllString(strings.ReplaceAll(string(alerts), "job:twinkv_", "job:"), -1) {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
 	}
 	manual, err := os.ReadFile("../../../docs/operating/monitoring.md")

@@ -133,6 +133,16 @@ func TestRemovedNodeForwardsNothingAndRefusesRevokedCertificate(t *testing.T) {
 	f.RunCommand("node", "remove", removed.Name)
 	waitForResponse("former", "GET /v1/kv/"+ownKey, func(response string) bool { return strings.Contains(response, "the node was removed") })
 	waitForResponse("former", "GET /healthz", isServed)
+	// A node that reaches no controller does not know of its removal, and forwards with its own certificate.
+	forwarder, err := client.Connect(f.Context, client.Options{
+		Endpoints: []string{f.file.FindNode("east-1").Addresses.GRPC}, GetTLSConfig: f.loadSource(removed.Name), Timeout: time.Second,
+	})
+	require.NoError(t, err)
+	defer forwarder.Close()
+	require.Eventually(t, func() bool {
+		_, err := forwarder.Get(f.Context, []byte(ownKey))
+		return err != nil && strings.Contains(err.Error(), "the node is not admitted")
+	}, time.Minute, 50*time.Millisecond, "the members serve a removed node")
 	f.RunCommand("cert", "revoke", "former")
 	waitForResponse("former", "GET /healthz", func(response string) bool { return !isServed(response) })
 

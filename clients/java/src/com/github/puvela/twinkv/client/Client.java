@@ -2,6 +2,7 @@ package com.github.puvela.twinkv.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.puvela.twinkv.client.EndpointSelector.Route;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.security.NoSuchAlgorithmException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,17 +34,17 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import javax.net.ssl.SSLContext;
 
 /**
  * A thread-safe HTTP client for twinkv. It repeats a write with one request ID and a recovery token, so that the write applies once.
- * It stays with one endpoint until a call to that one fails. An interrupt ends a request with the code "canceled".
+ * It stays with one endpoint until that one fails. An interrupt ends a request with the code "canceled".
  */
 public final class Client {
   public record Item(byte[] key, byte[] value, long version) {}
@@ -65,7 +67,7 @@ public final class Client {
   }
 
   /**
-   * @param sslContext has the client's certificate, or is null
+   * @param sslContext has the client's certificate, as from {@link Certificates#loadContext}, or is null
    * @param retryTimeout is how long a request is repeated
    * @param callTimeout must exceed the cluster's max_write_stall
    * @param reportRetry takes the error document of each attempt that is repeated after a delay
@@ -77,19 +79,29 @@ public final class Client {
   // The cluster deduplicates the calls that are sent within 10 minutes.
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofMinutes(9);
   private static final int MAX_CONNECTION_COUNT = 64;
+  private static final int MAX_DOCUMENT_SIZE = 8 << 20;
   private static final long FEED_RECONNECT_DELAY_MILLIS = 100;
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(408, 429, 502, 503, 504);
-  // The codes of those statuses, for the results of a batch.
+  // The results of a batch and the errors of a feed have only a code.
   private static final Set<String> RETRYABLE_CODES =
-      Set.of("overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled");
+      Set.of("overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled", "cluster_changed");
+
+  /** What the responses of one cluster have had. A server of an earlier release sends no id. */
+  private record ClusterState(String id, long recoveryToken, long highestStateId) {
+    ClusterState addResponse(String responseId, long token, long stateId) {
+      if (responseId.isEmpty() || responseId.equals(id)) {
+        return new ClusterState(id, token == 0 ? recoveryToken : token, Math.max(highestStateId, stateId));
+      }
+      return new ClusterState(responseId, token, Math.max(id.isEmpty() ? highestStateId : 0, stateId));
+    }
+  }
 
   private final List<URI> endpoints;
   private final Options options;
   private final HttpClient http;
   private final Semaphore connectionLimit = new Semaphore(MAX_CONNECTION_COUNT);
-  private final AtomicInteger endpointIndex = new AtomicInteger();
-  private final AtomicLong highestStateId = new AtomicLong();
-  private volatile long recoveryToken;
+  private final EndpointSelector selector;
+  private final AtomicReference<ClusterState> cluster = new AtomicReference<>(new ClusterState("", 0, 0));
 
   public Client(List<URI> endpoints, Options options) {
     Set<String> schemes = options.sslContext == null ? Set.of("http", "https") : Set.of("https");
@@ -102,12 +114,17 @@ public final class Client {
     this.endpoints = List.copyOf(endpoints);
     this.options = options;
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(options.callTimeout);
-    http = (options.sslContext == null ? builder : builder.sslContext(options.sslContext)).build();
+    try {
+      http = builder.sslContext(NodeContext.wrapContext(options.sslContext == null ? SSLContext.getDefault() : options.sslContext)).build();
+    } catch (NoSuchAlgorithmException error) {
+      throw new IllegalStateException("sslContext is null, and the platform has no default", error);
+    }
+    selector = new EndpointSelector(endpoints.size(), this::probeEndpoint);
   }
 
-  /** Returns the highest state ID in any response, which is evidence for `twinkv dr fence`. */
+  /** Returns the highest state ID in any response of the current cluster, which is evidence for `twinkv dr fence`. */
   public long getHighestStateId() {
-    return highestStateId.get();
+    return cluster.get().highestStateId;
   }
 
   public Optional<Item> get(byte[] key) {
@@ -115,7 +132,7 @@ public final class Client {
   }
 
   public Optional<Item> get(byte[] key, ReadOptions readOptions) {
-    return runWithRetries(() -> readKey(key, readOptions), null);
+    return runWithRetries(route -> readKey(route, key, readOptions), null);
   }
 
   public WriteResult put(byte[] key, byte[] value) {
@@ -128,7 +145,7 @@ public final class Client {
 
   public WriteResult commit(Transaction transaction) {
     transaction.checkWrites();
-    return runWithRetries(() -> sendTransaction(transaction), transaction);
+    return runWithRetries(route -> sendTransaction(route, transaction), transaction);
   }
 
   /** Returns the token of a snapshot of all shards, which has every write that was acknowledged before the call. */
@@ -137,7 +154,7 @@ public final class Client {
   }
 
   private Feed.Batch createStartBatch() {
-    JsonObject document = parseDocument(runWithRetries(() -> sendCall("/v1/snapshot", "", ReadOptions.DEFAULT), null));
+    JsonObject document = parseDocument(runWithRetries(route -> sendCall(route, "/v1/snapshot", "", ReadOptions.DEFAULT), null));
     String token = document.get("snapshot").getAsString();
     return new Feed.Batch(List.of(), token, token, document.get("time").getAsString(), null, false);
   }
@@ -153,7 +170,7 @@ public final class Client {
     }
     BatchResult[] results = new BatchResult[pending.size()];
     try {
-      runWithRetries(() -> pending.isEmpty() ? null : sendBatch(pending, results, readOptions), null);
+      runWithRetries(route -> pending.isEmpty() ? null : sendBatch(route, pending, results, readOptions), null);
     } catch (TwinkvException error) {
       pending.forEach((index, operation) -> {
         if (results[index] == null || error.getCode().equals("canceled")) { // Otherwise it has the error of its last attempt.
@@ -170,7 +187,7 @@ public final class Client {
     do {
       String path = "/v1/scan?prefix=" + escapeBytes(prefix) + (start == null ? "" : "&start=" + escapeBytes(start))
           + (end == null ? "" : "&end=" + escapeBytes(end)) + "&cursor=" + escapeBytes(cursor.getBytes(UTF_8));
-      JsonObject page = parseDocument(runWithRetries(() -> sendCall(path, null, readOptions), null));
+      JsonObject page = parseDocument(runWithRetries(route -> sendCall(route, path, null, readOptions), null));
       for (JsonElement element : page.getAsJsonArray("items")) {
         if (!visit.test(decodeItem(element))) {
           return;
@@ -190,10 +207,10 @@ public final class Client {
     Feed.Batch startBatch = startsNow ? createStartBatch() : null;
     Feed feed = new Feed(startsNow ? new Feed.Options(feedOptions.prefix(), null, startBatch.snapshot(), null, feedOptions.includeSingleSite()) : feedOptions);
     while (true) {
-      try (LineStream lines = runWithRetries(() -> openStream(feed.makePath()), null)) {
-        int index = endpointIndex.get();
+      OpenStream stream = runWithRetries(route -> openStream(route, feed.makePath()), null);
+      try (LineStream lines = stream.lines) {
         try {
-          for (Feed.Batch batch = receiveBatch(feed, lines); ; batch = receiveBatch(feed, lines)) {
+          for (Feed.Batch batch = receiveBatch(stream.route, feed, lines); ; batch = receiveBatch(stream.route, feed, lines)) {
             if (startBatch != null && !visit.test(startBatch)) { // A promotion could take it back until now.
               return;
             }
@@ -207,7 +224,7 @@ public final class Client {
             throw makeException(failure.details, null);
           }
           options.reportRetry.accept(failure.details);
-          skipEndpoint(index);
+          selector.recordFailure(stream.route, "connection_failed"); // The next route starts at the current endpoint.
         }
         Thread.sleep(FEED_RECONNECT_DELAY_MILLIS);
       } catch (InterruptedException interrupt) {
@@ -216,28 +233,25 @@ public final class Client {
     }
   }
 
-  private LineStream openStream(String path) throws FailedAttempt, InterruptedException {
-    int index = endpointIndex.get();
+  private record OpenStream(Route route, LineStream lines) {}
+
+  private OpenStream openStream(Route route, String path) throws FailedAttempt, InterruptedException {
+    selector.startCall(route);
     LineStream lines = new LineStream(options.callTimeout);
-    FailedAttempt failure;
     try {
-      int status = lines.open(http, HttpRequest.newBuilder(endpoints.get(index).resolve(path)));
+      int status = lines.open(http, HttpRequest.newBuilder(endpoints.get(route.index).resolve(path)));
       if (status == 200) {
-        return lines;
+        return new OpenStream(route, lines);
       }
       try (lines) {
-        failure = new FailedAttempt(parseError(status, lines.readLine()), RETRYABLE_STATUSES.contains(status));
+        throw recordFailure(route, parseFailure(status, lines.readLine()));
       }
     } catch (IOException error) {
-      failure = makeConnectionFailure(index, error);
+      throw recordFailure(route, makeConnectionFailure(route, error));
     }
-    if (failure.isRetryable) {
-      skipEndpoint(index);
-    }
-    throw failure;
   }
 
-  private Feed.Batch receiveBatch(Feed feed, LineStream lines) throws FailedAttempt, InterruptedException {
+  private Feed.Batch receiveBatch(Route route, Feed feed, LineStream lines) throws FailedAttempt, InterruptedException {
     try {
       while (true) {
         JsonObject document = JsonParser.parseString(lines.readLine()).getAsJsonObject();
@@ -251,12 +265,12 @@ public final class Client {
         }
       }
     } catch (IOException error) {
-      throw makeConnectionFailure(endpointIndex.get(), error);
+      throw makeConnectionFailure(route, error);
     }
   }
 
   private interface Attempt<T> {
-    T run() throws FailedAttempt, InterruptedException;
+    T run(Route route) throws FailedAttempt, InterruptedException;
   }
 
   private static final class FailedAttempt extends Exception {
@@ -272,9 +286,9 @@ public final class Client {
     }
   }
 
-  private Optional<Item> readKey(byte[] key, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+  private Optional<Item> readKey(Route route, byte[] key, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
     try {
-      HttpResponse<byte[]> response = sendCall("/v1/kv/" + escapeBytes(key), null, readOptions);
+      HttpResponse<byte[]> response = sendCall(route, "/v1/kv/" + escapeBytes(key), null, readOptions);
       return Optional.of(new Item(key, response.body(), Long.parseLong(response.headers().firstValue("ETag").orElseThrow().replace("\"", ""))));
     } catch (FailedAttempt failure) {
       if (failure.code.equals("not_found")) {
@@ -286,25 +300,32 @@ public final class Client {
 
   /** Fails an attempt that the cluster might no longer recognize as a repetition. */
   private static void checkWindow(Transaction transaction, boolean isRetryable) throws FailedAttempt {
-    if (transaction.isWindowExpired()) {
-      JsonObject details = makeErrorDocument("retry_expired", "request_id=" + transaction.document.get("request_id") + " was first sent over "
-          + Transaction.DEDUPLICATION_WINDOW.toSeconds() + " s ago, so another attempt could apply it twice");
-      details.addProperty("outcome", "not-applied");
-      throw new FailedAttempt(details, isRetryable);
+    if (transaction.getRemainingWindow().isNegative()) {
+      throw makeRefusal("retry_expired", "request_id=" + transaction.document.get("request_id") + " was first sent over "
+          + Transaction.DEDUPLICATION_WINDOW.toSeconds() + " s ago, so another attempt could apply it twice", isRetryable);
     }
   }
 
-  private void assignRecoveryToken(Transaction transaction) throws FailedAttempt, InterruptedException {
-    if (transaction.recoveryToken == 0) {
-      if (recoveryToken == 0) { // Any get returns it, and the certificate covers this key.
-        readKey(transaction.writtenKey, ReadOptions.DEFAULT);
-      }
-      transaction.recoveryToken = recoveryToken;
+  /** Returns the failure of an attempt that has sent nothing. */
+  private static FailedAttempt makeRefusal(String code, String message, boolean isRetryable) {
+    JsonObject details = makeErrorDocument(code, message);
+    details.addProperty("outcome", "not-applied");
+    return new FailedAttempt(details, isRetryable);
+  }
+
+  private void assignRecoveryToken(Route route, Transaction transaction) throws FailedAttempt, InterruptedException {
+    if (cluster.get().recoveryToken == 0) { // Any get returns it, and the certificate covers this key.
+      readKey(route, transaction.writtenKey, ReadOptions.DEFAULT);
+    }
+    ClusterState current = cluster.get();
+    if (!transaction.bindToCluster(current.id, current.recoveryToken)) {
+      throw makeRefusal("cluster_changed", "request_id=" + transaction.document.get("request_id") + " was sent to cluster_id=" + transaction.clusterId
+          + ", and the endpoints now serve cluster_id=" + current.id, false);
     }
   }
 
   /** Finishes each transaction whose key is refused or whose window has ended. A retry takes the keys in a random order, because a shard may be unavailable. */
-  private void assignBatchTokens(Map<Integer, Operation> pending, BatchResult[] results) throws FailedAttempt, InterruptedException {
+  private void assignBatchTokens(Route route, Map<Integer, Operation> pending, BatchResult[] results) throws FailedAttempt, InterruptedException {
     List<Integer> indexes = new ArrayList<>(pending.keySet());
     if (results[indexes.get(0)] != null) {
       Collections.shuffle(indexes);
@@ -315,7 +336,7 @@ public final class Client {
       }
       try {
         checkWindow(transaction, false);
-        assignRecoveryToken(transaction);
+        assignRecoveryToken(route, transaction);
       } catch (FailedAttempt failure) {
         if (failure.isRetryable) {
           pending.forEach((pendingIndex, operation) -> results[pendingIndex] = makeErrorResult(failure.details, operation));
@@ -330,36 +351,36 @@ public final class Client {
     return new BatchResult(null, null, makeException(details.deepCopy(), operation instanceof Transaction transaction ? transaction : null));
   }
 
-  private WriteResult sendTransaction(Transaction transaction) throws FailedAttempt, InterruptedException {
+  private WriteResult sendTransaction(Route route, Transaction transaction) throws FailedAttempt, InterruptedException {
     checkWindow(transaction, false);
-    assignRecoveryToken(transaction);
+    assignRecoveryToken(route, transaction);
     try {
-      return recordSuccess(transaction, parseDocument(sendCall("/v1/txn", transaction.startAttempt().toString(), ReadOptions.DEFAULT, List.of(transaction))));
+      String body = transaction.startAttempt().toString();
+      return recordSuccess(route, transaction, parseDocument(sendCall(route, "/v1/txn", body, ReadOptions.DEFAULT, List.of(transaction))));
     } catch (FailedAttempt failure) {
       failure.isRetryable |= transaction.recordFailure(failure.details);
       throw failure;
     }
   }
 
-  private WriteResult recordSuccess(Transaction transaction, JsonObject result) {
+  private WriteResult recordSuccess(Route route, Transaction transaction, JsonObject result) {
     transaction.requiresToken = true; // A repetition after a recovery must not execute it again.
-    recordResponse(result);
+    recordResponse(route, result);
     return new WriteResult(getLong(result, "version"), getLong(result, "state_id"), result.get("mode").getAsString(),
         result.get("both_sites").getAsBoolean(), getLong(result, "recovery_token"), convertList(result, "counters", JsonElement::getAsLong),
         convertList(result, "parts", part -> new Part(getLong(part.getAsJsonObject(), "shard"), getLong(part.getAsJsonObject(), "version"))));
   }
 
   /** Removes each finished operation from pending, and throws a FailedAttempt unless that leaves none. */
-  private Void sendBatch(Map<Integer, Operation> pending, BatchResult[] results, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
-    assignBatchTokens(pending, results);
+  private Void sendBatch(Route route, Map<Integer, Operation> pending, BatchResult[] results, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+    assignBatchTokens(route, pending, results);
     if (pending.isEmpty()) {
       return null;
     }
-    int index = endpointIndex.get();
     FailedAttempt callFailure = null;
     Iterator<JsonElement> documents = null;
     try {
-      documents = parseDocument(sendCall("/v1/batch", startBatchAttempt(pending.values()), readOptions, pending.values()))
+      documents = parseDocument(sendCall(route, "/v1/batch", startBatchAttempt(pending.values()), readOptions, pending.values()))
           .getAsJsonArray("results").iterator();
     } catch (FailedAttempt failure) {
       callFailure = failure;
@@ -371,7 +392,7 @@ public final class Client {
         if (callFailure != null) {
           throw new FailedAttempt(callFailure.details.deepCopy(), callFailure.isRetryable);
         }
-        results[entry.getKey()] = convertBatchResult(transaction, documents.next().getAsJsonObject());
+        results[entry.getKey()] = convertBatchResult(route, transaction, documents.next().getAsJsonObject());
       } catch (FailedAttempt failure) {
         failure.isRetryable |= transaction != null && transaction.recordFailure(failure.details);
         results[entry.getKey()] = makeErrorResult(failure.details, transaction);
@@ -383,8 +404,7 @@ public final class Client {
       pending.remove(entry.getKey());
     }
     if (retryCause != null) {
-      skipEndpoint(index);
-      throw retryCause;
+      throw callFailure == null && RETRYABLE_CODES.contains(retryCause.code) ? recordFailure(route, retryCause) : retryCause;
     }
     return null;
   }
@@ -404,15 +424,15 @@ public final class Client {
   }
 
   /** Takes a null transaction for a get. */
-  private BatchResult convertBatchResult(Transaction transaction, JsonObject document) throws FailedAttempt {
+  private BatchResult convertBatchResult(Route route, Transaction transaction, JsonObject document) throws FailedAttempt {
     if (document.has("write")) {
-      return new BatchResult(null, recordSuccess(transaction, document.getAsJsonObject("write")), null);
+      return new BatchResult(null, recordSuccess(route, transaction, document.getAsJsonObject("write")), null);
     }
     if (document.has("item")) {
       return new BatchResult(decodeItem(document.get("item")), null, null);
     }
     JsonObject details = document.getAsJsonObject("error");
-    recordResponse(details);
+    recordResponse(route, details);
     String code = details.get("code").getAsString();
     if (code.equals("not_found")) {
       return new BatchResult(null, null, null);
@@ -422,13 +442,15 @@ public final class Client {
 
   /** Takes a null transaction for a read. */
   private <T> T runWithRetries(Attempt<T> attempt, Transaction transaction) {
-    long start = System.nanoTime();
+    Route route = new Route();
     try {
       for (long delayMillis = 20; ; delayMillis = Math.min(2 * delayMillis, 1000)) {
         try {
-          return attempt.run();
+          T result = attempt.run(route);
+          selector.recordSuccess(route);
+          return result;
         } catch (FailedAttempt failure) {
-          if (!failure.isRetryable || System.nanoTime() - start >= options.retryTimeout.toNanos()) {
+          if (!failure.isRetryable || System.nanoTime() - route.startNanos >= options.retryTimeout.toNanos()) {
             throw makeException(failure.details, transaction);
           }
           options.reportRetry.accept(failure.details);
@@ -455,32 +477,42 @@ public final class Client {
     return isRejected ? new TwinkvException.Rejected(details) : new TwinkvException(details, "not-applied");
   }
 
-  private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
-    return sendCall(path, body, readOptions, List.of());
+  private HttpResponse<byte[]> sendCall(Route route, String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
+    return sendCall(route, path, body, readOptions, List.of());
   }
 
-  /** Chooses the endpoint only after the wait for a connection, because the calls that held one may have left theirs. */
-  private HttpResponse<byte[]> sendCall(String path, String body, ReadOptions readOptions, Collection<? extends Operation> operations)
+  /** Sends one POST with body, or one GET without. */
+  private HttpResponse<byte[]> sendCall(Route route, String path, String body, ReadOptions readOptions, Collection<? extends Operation> operations)
       throws FailedAttempt, InterruptedException {
-    connectionLimit.acquire();
+    List<Transaction> transactions = operations.stream().filter(Transaction.class::isInstance).map(Transaction.class::cast).toList();
+    HttpRequest.Builder request = prepareRequest(body, readOptions, transactions);
+    long remainingNanos = options.retryTimeout.toNanos() - (System.nanoTime() - route.startNanos);
+    if (!connectionLimit.tryAcquire(Math.max(remainingNanos, options.callTimeout.toNanos()), TimeUnit.NANOSECONDS)) {
+      throw makeRefusal("overloaded", "all " + MAX_CONNECTION_COUNT + " connections of the client were busy for retryTimeout=" + options.retryTimeout, false);
+    }
     try {
-      for (Operation operation : operations) { // That wait has no bound. The next attempt fails only the expired transactions of a batch.
-        if (operation instanceof Transaction transaction) {
-          checkWindow(transaction, true);
-        }
+      selector.startCall(route); // It follows that wait, because the calls that held a connection may have left their endpoint.
+      long timeoutNanos = options.callTimeout.toNanos();
+      for (Transaction transaction : transactions) { // The next attempt fails only the expired transactions of a batch.
+        checkWindow(transaction, true);
+        timeoutNanos = Math.min(timeoutNanos, transaction.getRemainingWindow().toNanos()); // A slow handshake precedes the request.
       }
-      return callCurrentEndpoint(path, body, readOptions);
+      return checkResponse(route, exchangeMessages(request.uri(endpoints.get(route.index).resolve(path)).build(), timeoutNanos));
+    } catch (ExecutionException | TimeoutException error) {
+      throw recordFailure(route, makeConnectionFailure(route, error));
     } finally {
       connectionLimit.release();
     }
   }
 
-  /** Sends one POST with body, or one GET without. A retryable failure selects the next endpoint. */
-  private HttpResponse<byte[]> callCurrentEndpoint(String path, String body, ReadOptions readOptions) throws FailedAttempt, InterruptedException {
-    int index = endpointIndex.get();
-    HttpRequest.Builder request = HttpRequest.newBuilder(endpoints.get(index).resolve(path));
+  private static HttpRequest.Builder prepareRequest(String body, ReadOptions readOptions, List<Transaction> transactions) throws FailedAttempt {
+    HttpRequest.Builder request = HttpRequest.newBuilder();
     if (body != null) {
-      request.POST(HttpRequest.BodyPublishers.ofString(body));
+      HttpRequest.BodyPublisher content = HttpRequest.BodyPublishers.ofString(body);
+      if (content.contentLength() > MAX_DOCUMENT_SIZE) {
+        throw makeRefusal("limit_exceeded", "document size=" + content.contentLength() + ", expected at most " + MAX_DOCUMENT_SIZE, false);
+      }
+      request.POST(content);
     }
     if (readOptions.requireBothSites) {
       request.header("Twinkv-Require-Both-Sites", "true");
@@ -488,51 +520,67 @@ public final class Client {
     if (readOptions.snapshot != null) {
       request.header("Twinkv-Snapshot", readOptions.snapshot);
     }
-    FailedAttempt failure;
-    try {
-      HttpResponse<byte[]> response = exchangeMessages(request.build());
-      response.headers().firstValueAsLong("Twinkv-Recovery-Token").ifPresent(token -> recoveryToken = token);
-      if (response.statusCode() == 200) {
-        return response;
-      }
-      failure = new FailedAttempt(parseError(response.statusCode(), new String(response.body(), UTF_8)), RETRYABLE_STATUSES.contains(response.statusCode()));
-      recordResponse(failure.details);
-    } catch (ExecutionException | TimeoutException error) {
-      failure = makeConnectionFailure(index, error);
+    String clusterIds = transactions.stream().map(each -> each.clusterId).filter(id -> !id.isEmpty()).distinct().collect(Collectors.joining(","));
+    return clusterIds.isEmpty() ? request : request.header("If-Twinkv-Cluster-Id", clusterIds);
+  }
+
+  private HttpResponse<byte[]> checkResponse(Route route, HttpResponse<byte[]> response) throws FailedAttempt {
+    route.clusterId = response.headers().firstValue("Twinkv-Cluster-Id").orElse("");
+    long token = response.headers().firstValueAsLong("Twinkv-Recovery-Token").orElse(0);
+    cluster.updateAndGet(known -> known.addResponse(route.clusterId, token, 0));
+    if (response.statusCode() == 200) {
+      return response;
     }
+    FailedAttempt failure = parseFailure(response.statusCode(), new String(response.body(), UTF_8));
+    recordResponse(route, failure.details);
+    throw recordFailure(route, failure);
+  }
+
+  /** After a retryable failure, route continues at another endpoint. */
+  private FailedAttempt recordFailure(Route route, FailedAttempt failure) {
     if (failure.isRetryable) {
-      skipEndpoint(index);
+      selector.recordFailure(route, failure.code);
     }
-    throw failure;
+    return failure;
   }
 
-  private FailedAttempt makeConnectionFailure(int index, Exception error) {
-    return new FailedAttempt(makeErrorDocument("connection_failed", endpoints.get(index) + ": " + error), !isUntrustedServer(error));
-  }
-
-  private void skipEndpoint(int index) {
-    endpointIndex.compareAndSet(index, (index + 1) % endpoints.size());
+  private FailedAttempt makeConnectionFailure(Route route, Exception error) {
+    String message = endpoints.get(route.index) + ": " + error;
+    if (!isUntrustedServer(error)) {
+      return new FailedAttempt(makeErrorDocument("connection_failed", message), true);
+    }
+    route.untrustedIndexes.set(route.index);
+    return makeRefusal("connection_failed", message, route.untrustedIndexes.cardinality() < endpoints.size());
   }
 
   private static boolean isUntrustedServer(Throwable error) {
     return error != null && (error instanceof CertificateException || isUntrustedServer(error.getCause()));
   }
 
-  private HttpResponse<byte[]> exchangeMessages(HttpRequest request) throws ExecutionException, TimeoutException, InterruptedException {
+  private CompletableFuture<Boolean> probeEndpoint(int index) {
+    CompletableFuture<HttpResponse<Void>> response =
+        http.sendAsync(HttpRequest.newBuilder(endpoints.get(index).resolve("/readyz")).build(), HttpResponse.BodyHandlers.discarding());
+    return response.thenApply(result -> result.statusCode() == 200).orTimeout(EndpointSelector.PROBE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((isReady, error) -> response.cancel(true));
+  }
+
+  private HttpResponse<byte[]> exchangeMessages(HttpRequest request, long timeoutNanos) throws ExecutionException, TimeoutException, InterruptedException {
     // The timeout of an HttpRequest would not cover the response's body.
     CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     try {
-      return response.get(options.callTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      return response.get(timeoutNanos, TimeUnit.NANOSECONDS);
     } finally {
       response.cancel(true);
     }
   }
 
-  private void recordResponse(JsonObject document) {
-    if (document.has("recovery_token")) {
-      recoveryToken = getLong(document, "recovery_token");
-    }
-    highestStateId.accumulateAndGet(getLong(document, "state_id"), Math::max);
+  private void recordResponse(Route route, JsonObject document) {
+    cluster.updateAndGet(known -> known.addResponse(route.clusterId, getLong(document, "recovery_token"), getLong(document, "state_id")));
+  }
+
+  private static FailedAttempt parseFailure(int status, String body) {
+    JsonObject details = parseError(status, body);
+    return new FailedAttempt(details, RETRYABLE_STATUSES.contains(status) || RETRYABLE_CODES.contains(details.get("code").getAsString()));
   }
 
   /** Returns the error document in body. A load balancer's response has none. */

@@ -18,8 +18,11 @@ public final class Transaction implements Operation {
   boolean requiresToken;
   boolean hasUnknownAttempt;
   private boolean hadUnknownAttempt;
-  /** The start of the first attempt that may have been applied. */
+  /** The cluster that has issued recoveryToken. */
+  String clusterId = "";
+  /** The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended. */
   private long windowStartNanos;
+  private long windowStartMillis;
 
   public Transaction() {
     this(UUID.randomUUID().toString());
@@ -111,14 +114,29 @@ public final class Transaction implements Operation {
     }
   }
 
-  boolean isWindowExpired() {
-    return hasUnknownAttempt && System.nanoTime() - windowStartNanos > DEDUPLICATION_WINDOW.toNanos();
+  /** Returns the time for which the cluster still recognizes a repetition. */
+  Duration getRemainingWindow() {
+    long elapsedNanos = Math.max(System.nanoTime() - windowStartNanos, (System.currentTimeMillis() - windowStartMillis) * 1_000_000);
+    return DEDUPLICATION_WINDOW.minusNanos(hasUnknownAttempt ? elapsedNanos : 0);
+  }
+
+  /** Returns false if another cluster has, or may have, decided on the transaction. */
+  boolean bindToCluster(String currentId, long currentToken) {
+    if (!currentId.equals(clusterId) && !hasUnknownAttempt && !requiresToken) {
+      recoveryToken = 0;
+    } else if (!currentId.equals(clusterId) && !clusterId.isEmpty()) {
+      return false;
+    }
+    clusterId = currentId;
+    recoveryToken = recoveryToken == 0 ? currentToken : recoveryToken;
+    return true;
   }
 
   /** Returns the document to send. */
   JsonObject startAttempt() {
     if (!hasUnknownAttempt) {
       windowStartNanos = System.nanoTime();
+      windowStartMillis = System.currentTimeMillis();
     }
     hadUnknownAttempt = hasUnknownAttempt;
     hasUnknownAttempt = true;

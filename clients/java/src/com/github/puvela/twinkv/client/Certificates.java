@@ -1,0 +1,60 @@
+package com.github.puvela.twinkv.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CRL;
+import java.security.cert.CertStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CollectionCertStoreParameters;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** Loads the TLS files of a client. */
+public final class Certificates {
+  private static final Pattern PEM_BLOCK = Pattern.compile("-----BEGIN (CERTIFICATE|X509 CRL)-----[^-]*(-----END \\1-----)?");
+
+  private Certificates() {}
+
+  /** Returns a context that trusts the authorities in the PEM file authorityPath, and enforces any revocation lists in that file. */
+  public static SSLContext loadContext(Path authorityPath, Path keyStorePath, char[] password) throws IOException, GeneralSecurityException {
+    CertificateFactory factory = CertificateFactory.getInstance("X.509");
+    Set<TrustAnchor> authorities = new HashSet<>();
+    List<CRL> revocationLists = new ArrayList<>();
+    for (Matcher block = PEM_BLOCK.matcher(Files.readString(authorityPath, ISO_8859_1)); block.find(); ) {
+      InputStream content = new ByteArrayInputStream(block.group().getBytes(ISO_8859_1));
+      if (block.group(1).equals("CERTIFICATE")) {
+        authorities.add(new TrustAnchor((X509Certificate) factory.generateCertificate(content), null));
+      } else {
+        revocationLists.add(factory.generateCRL(content));
+      }
+    }
+    PKIXBuilderParameters parameters = new PKIXBuilderParameters(authorities, null);
+    parameters.setRevocationEnabled(!revocationLists.isEmpty());
+    parameters.addCertStore(CertStore.getInstance("Collection", new CollectionCertStoreParameters(revocationLists)));
+    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers.init(new CertPathTrustManagerParameters(parameters));
+    KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keyManagers.init(KeyStore.getInstance(keyStorePath.toFile(), password), password);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+    return context;
+  }
+}

@@ -1,0 +1,144 @@
+"""Tests which of several mock servers the Python and Java clients call, and which of them they trust."""
+
+import json
+import ssl
+import subprocess
+import tempfile
+import threading
+import time
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from drivers import start_driver
+
+LANGUAGES = "python", "java"
+ACKNOWLEDGMENT = {"version": 1, "state_id": 1, "mode": "async", "both_sites": False}
+AUTHORITY_CONFIG = """
+[ca]
+default_ca = authority
+[authority]
+database = index.txt
+crlnumber = crlnumber
+default_md = sha256
+default_crl_days = 1
+"""
+
+
+class Handler(BaseHTTPRequestHandler):
+    """A node behind a cut link. One of the secondary site is not ready, and fails each write slowly."""
+
+    def send_document(self, status, document):
+        self.send_response(status)
+        self.send_header("Twinkv-Recovery-Token", str(self.server.recovery_token))
+        self.send_header("Twinkv-Cluster-Id", self.server.cluster_id)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+    def send_refusal(self, status, code, outcome="not-applied"):
+        self.send_document(status, {"code": code, "outcome": outcome})
+
+    def do_GET(self):
+        self.server.request_count += 1
+        self.send_refusal((503 if self.server.is_secondary else 200) if self.path == "/readyz" else 404, "not_found")
+
+    def do_POST(self):
+        server, request = self.server, json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        if self.headers["If-Twinkv-Cluster-Id"] not in (None, server.cluster_id):
+            return self.send_refusal(412, "cluster_changed")
+        server.tokens.append(request["if_recovery_token"])
+        if server.is_secondary:
+            time.sleep(1.1)
+            return self.send_refusal(503, "unavailable")
+        if request.get("require_both_sites"):
+            return self.send_refusal(503, "secondary_unavailable")
+        if server.next_cluster:
+            (server.cluster_id, server.recovery_token), server.next_cluster = server.next_cluster, None
+            return None  # The response is lost.
+        return self.send_document(200, ACKNOWLEDGMENT)
+
+    def log_message(self, *_):
+        pass
+
+
+class Server(ThreadingHTTPServer):
+    is_secondary, request_count, cluster_id, recovery_token, next_cluster = False, 0, "a", 8, None
+
+    def handle_error(self, *_):
+        """Ignores the clients that refuse the certificate."""
+
+
+class MockTest(unittest.TestCase):
+    def start_server(self, certificate_path=None, **fields):
+        server = self.enterContext(Server(("127.0.0.1", 0), Handler))
+        vars(server).update(fields, tokens=[], url=f"{'https' if certificate_path else 'http'}://127.0.0.1:{server.server_port}")
+        if certificate_path:
+            context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(f"{certificate_path}.crt", f"{certificate_path}.key")
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        self.addCleanup(server.shutdown)
+        return server
+
+
+class SelectionTest(MockTest):
+    def test_slow_failure_skips_endpoints_that_are_not_ready(self):
+        for language in LANGUAGES:
+            servers = [self.start_server(is_secondary=index < 4) for index in range(5)]
+            with self.subTest(language), start_driver(language, [server.url for server in servers]) as run_command:
+                self.assertEqual([("ok applied", 1), ("ok applied", 0)], [run_command("add"), run_command("add")])
+
+    def test_write_in_both_sites_moves_no_other_request(self):
+        for language in LANGUAGES:
+            servers = [self.start_server(is_secondary=index > 0) for index in range(3)]
+            with self.subTest(language), start_driver(language, [server.url for server in servers], retry_timeout=0) as run_command:
+                self.assertEqual(["secondary_unavailable not-applied", "ok applied"], [run_command(verb)[0] for verb in ("add-in-both-sites", "add")])
+
+    def test_write_in_both_sites_is_repeated_at_ready_endpoints(self):
+        for language in LANGUAGES:
+            servers = [self.start_server(is_secondary=index == 1) for index in range(3)]
+            with self.subTest(language), start_driver(language, [server.url for server in servers], retry_timeout=3) as run_command:
+                self.assertEqual("secondary_unavailable not-applied", run_command("add-in-both-sites")[0])
+                self.assertEqual([True, False, True], [bool(server.tokens) for server in servers])
+
+    def test_only_new_transaction_follows_another_cluster(self):
+        for language in LANGUAGES:
+            server = self.start_server(next_cluster=("b", 8))
+            with self.subTest(language), start_driver(language, [server.url]) as run_command:
+                self.assertEqual(["cluster_changed outcome-unknown"] * 2, [run_command(verb)[0] for verb in ("add", "repeat")])
+                server.cluster_id, server.recovery_token = "c", 7
+                self.assertEqual("ok applied", run_command("add")[0])
+                self.assertEqual([8, 7], server.tokens)
+
+
+class TrustTest(MockTest):
+    def run_openssl(self, arguments):
+        return subprocess.run(["openssl", *arguments.split()], cwd=self.directory, check=True, capture_output=True, text=True).stdout
+
+    def setUp(self):
+        """Creates another authority, whose ca.crt has a revocation list."""
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        request = "req -config ca.conf -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+        for name, content in ("ca.conf", AUTHORITY_CONFIG), ("index.txt", ""), ("crlnumber", "01"):
+            (self.directory / name).write_text(content)
+        self.run_openssl(f"{request} -subj /CN=ca -keyout ca.key -out ca.crt -addext basicConstraints=critical,CA:TRUE -addext keyUsage=keyCertSign,cRLSign")
+        for name, role in ("ledger", "write"), ("node", "node"), ("arbiter", "arbiter"), ("revoked", "node"):
+            self.run_openssl(f"{request} -subj /O=test/OU={role}/CN={name} -keyout {name}.key -out {name}.crt -CA ca.crt -CAkey ca.key -addext subjectAltName=IP:127.0.0.1")
+        self.run_openssl("pkcs12 -export -in ledger.crt -inkey ledger.key -passout pass:ledger -out ledger.p12")
+        self.run_openssl("ca -config ca.conf -cert ca.crt -keyfile ca.key -revoke revoked.crt")
+        revocation_list = self.run_openssl("ca -config ca.conf -cert ca.crt -keyfile ca.key -gencrl")
+        with open(self.directory / "ca.crt", "a") as file:
+            file.write(revocation_list)
+
+    def test_untrusted_server_gets_no_request(self):
+        for language, name in [(language, name) for language in LANGUAGES for name in ("arbiter", "revoked")]:
+            untrusted, trusted = self.start_server(self.directory / name), self.start_server(self.directory / "node")
+            with self.subTest(language, name=name):
+                for servers, expected in ([untrusted, trusted], ("ok applied", 1)), ([untrusted, untrusted], ("connection_failed not-applied", 1)):
+                    with start_driver(language, [server.url for server in servers], str(self.directory)) as run_command:
+                        self.assertEqual(expected, run_command("add"))
+                self.assertEqual((0, []), (untrusted.request_count, untrusted.tokens))
+
+
+if __name__ == "__main__":
+    unittest.main()
