@@ -77,7 +77,7 @@ func startTestTerm(t *testing.T) *testTerm {
 		grantor:  mode.NewGrantor(1, 0, func(test func(base.NodeID) bool) bool { return test(1) }),
 		lastSent: map[base.NodeID]*controlpb.Envelope{},
 	}
-	require.NoError(t, f.state.ApplyChange(&controlpb.Change{StateKey: []byte("key")})) // Otherwise the leader proposes one first.
+	f.state.Stored.StateKey = []byte("key") // Otherwise the leader proposes one first.
 	logger, alarms := slog.New(slog.DiscardHandler), &alarm.Set{}
 	f.leader = New(f.environment.Now, f.state, f, f, Options{
 		Self: f.state.Topology.Nodes[0], Environment: f.environment, Logger: logger, ProcessAlarms: alarms, LearnedRevokedNames: new(topology.NameList),
