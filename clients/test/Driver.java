@@ -6,7 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH PAUSE_SECONDS */
+/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH PAUSE_SECONDS IS_SUSPENSION */
 public final class Driver {
   private static void commitInBatch(Client client, Transaction transaction) {
     TwinkvException error = client.runBatch(List.of(new Transaction("first").delete(new byte[] {2}), transaction), Client.ReadOptions.DEFAULT).get(1).error();
@@ -15,10 +15,11 @@ public final class Driver {
     }
   }
 
-  private static void simulatePause(Transaction transaction, Duration pause) throws ReflectiveOperationException {
-    Field windowStart = Transaction.class.getDeclaredField("windowStartNanos");
+  /** A suspension advances only the wall clock, and any other pause only the monotonic one. */
+  private static void simulatePause(Transaction transaction, Duration pause, boolean isSuspension) throws ReflectiveOperationException {
+    Field windowStart = Transaction.class.getDeclaredField(isSuspension ? "windowStartMillis" : "windowStartNanos");
     windowStart.setAccessible(true);
-    windowStart.setLong(transaction, windowStart.getLong(transaction) - pause.toNanos());
+    windowStart.setLong(transaction, windowStart.getLong(transaction) - (isSuspension ? pause.toMillis() : pause.toNanos()));
   }
 
   public static void main(String[] arguments) throws ReflectiveOperationException {
@@ -36,7 +37,7 @@ public final class Driver {
       } catch (TwinkvException error) {
         System.out.println(error instanceof TwinkvException.Rejected ? "rejected" : error instanceof TwinkvException.OutcomeUnknown ? "unknown" : "not-applied");
       }
-      simulatePause(transaction, Duration.ofSeconds(Long.parseLong(arguments[5])));
+      simulatePause(transaction, Duration.ofSeconds(Long.parseLong(arguments[5])), Boolean.parseBoolean(arguments[6]));
     }
   }
 }

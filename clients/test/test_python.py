@@ -2,12 +2,13 @@
 
 import json
 import multiprocessing
+import pickle
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
 
-from twinkv_client import Client
+from twinkv_client import Client, OutcomeUnknownError, TwinkvError
 
 
 class EchoHandler(BaseHTTPRequestHandler):
@@ -18,6 +19,10 @@ class EchoHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         url, port = urlsplit(self.path), str(self.client_address[1])
         query, body = parse_qs(url.query), port
+        if url.path == "/v1/kv/truncated":
+            self.wfile.write(b'HTTP/1.1 200 OK\r\nETag: "1"\r\n')
+            self.close_connection = True
+            return
         if url.path == "/v1/scan":
             body = json.dumps({"items": [{"key": query["prefix"][0], "version": 1}], "cursor": ""})
         elif url.path == "/v1/feed":
@@ -48,7 +53,8 @@ class PythonClientTest(unittest.TestCase):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), EchoHandler))
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         self.addCleanup(server.shutdown)
-        self.client = self.enterContext(Client([f"http://127.0.0.1:{server.server_port}"]))
+        self.url = f"http://127.0.0.1:{server.server_port}"
+        self.client = self.enterContext(Client([self.url]))
 
     def test_child_opens_its_own_connection(self):
         parent_port = self.client.get("key").value
@@ -67,6 +73,21 @@ class PythonClientTest(unittest.TestCase):
         self.assertEqual("2", batch.cursor)
         self.assertNotEqual(parent_port, batch.time)
         self.assertEqual("2", next(feed).cursor)
+
+    def test_error_can_cross_processes(self):
+        error = pickle.loads(pickle.dumps(OutcomeUnknownError({"code": "timeout", "outcome": "outcome-unknown"})))
+        self.assertEqual((OutcomeUnknownError, "timeout"), (type(error), error.code))
+
+    def test_truncated_headers_are_no_empty_value(self):
+        with self.assertRaisesRegex(TwinkvError, "connection_failed.*IncompleteRead"):
+            Client([self.url], retry_timeout=0).get("truncated")
+
+    def test_wait_for_connection_ends(self):
+        client = Client([self.url], retry_timeout=0, call_timeout=0.01)
+        while client._get_process_state().connection_limit.acquire(blocking=False):
+            pass
+        with self.assertRaisesRegex(TwinkvError, "code=overloaded outcome=not-applied"):
+            client.put("key", "value")
 
     def test_scan_takes_only_text_and_bytes(self):
         self.assertEqual([b"a/"], [item.key for item in self.client.scan(bytearray(b"a/"))])

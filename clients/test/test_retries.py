@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import pickle
 import subprocess
 import threading
 import time
@@ -62,11 +61,11 @@ class FirstKeyHandler(ScriptedHandler):
         return self.wfile.write(json.dumps({"code": code, "outcome": "not-applied"}).encode())
 
 
-def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds):
-    transaction, read_clock = Transaction(if_recovery_token=required_token).add(b"\x01", 1), time.monotonic
+def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds, is_suspension):
+    transaction, clock_name = Transaction(if_recovery_token=required_token).add(b"\x01", 1), "time" if is_suspension else "monotonic"
     with Client([url], retry_timeout=retry_timeout) as client, mock.patch("twinkv_client.time", wraps=time) as clock:
         for index in range(commit_count):
-            clock.monotonic = lambda offset=index * pause_seconds: read_clock() + offset
+            setattr(clock, clock_name, lambda offset=index * pause_seconds: getattr(time, clock_name)() + offset)
             try:
                 if not is_batch:
                     client.commit(transaction)
@@ -89,7 +88,8 @@ class RetryTest(unittest.TestCase):
                     server.requests, server.responses, server.other_count = [], list(case["responses"]), 0
                     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
                     url = f"http://127.0.0.1:{server.server_port}"
-                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch, case.get("pause_seconds", 0)))
+                    pause = case.get("pause_seconds", 0), case.get("is_suspension", False)
+                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch, *pause))
                     server.shutdown()
                     self.assertEqual(case["results"], results)
                     self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
@@ -101,7 +101,7 @@ class RetryTest(unittest.TestCase):
             with self.subTest(commit.__name__, get_failure=get_failure), ThreadingHTTPServer(("127.0.0.1", 0), FirstKeyHandler) as server:
                 server.requests, server.responses, server.other_count, server.get_failure = [], ["200"], 0, get_failure
                 threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True, 0))
+                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True, 0, False))
                 server.shutdown()
                 self.assertEqual(["ok"], results)
                 self.assertEqual([7], [request["if_recovery_token"] for request in server.requests])
@@ -118,16 +118,6 @@ class RetryTest(unittest.TestCase):
                 client.commit(Transaction(if_recovery_token=7).add(b"\x01", 1))
             server.shutdown()
             self.assertEqual(("retry_expired", 1), (raised.exception.code, len(server.requests)))
-
-    def test_suspended_machine_sends_no_attempt_after_window(self):
-        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:
-            server.requests, server.responses = [], ["drop", "200"]
-            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-            clock.time = lambda: 700 * len(server.requests)
-            with self.assertRaises(OutcomeUnknownError) as raised:
-                Client([f"http://127.0.0.1:{server.server_port}"]).put("key", "value")
-            server.shutdown()
-            self.assertEqual(("retry_expired", 1), (pickle.loads(pickle.dumps(raised.exception)).code, len(server.requests)))
 
 
 if __name__ == "__main__":

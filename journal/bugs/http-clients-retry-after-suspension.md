@@ -8,6 +8,6 @@
 
 **Fix.** The window ends on either clock. Python checks it after the handshake, and Java cancels a call at its end.
 
-**Test.** `test_suspended_machine_sends_no_attempt_after_window`. Java's wall clock and both handshakes have no test.
+**Test.** "nor if the machine was suspended" in clients/test/cases.json. A slow handshake has no test.
 
 **Cost.** A forward step of the wall clock can cause `retry_expired`.
