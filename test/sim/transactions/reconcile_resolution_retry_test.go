@@ -301,6 +301,7 @@ func TestResolutionOrdersConflictsOfTwoRuns(t *testing.T) {
 		d.exports.BeforeStep = nil
 		d.RunFor(time.Second)
 		require.Len(t, d.applyExports(), stepCount)
+		require.True(t, slices.IsSortedFunc(d.listOpenItems(), func(a, b reconcile.WorkItem) int { return int(a.ID.Sequence) - int(b.ID.Sequence) }))
 		d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
 		require.Empty(t, d.listOpenItems())
 		require.Equal(t, fmt.Sprint(1000+stepCount-1), d.readNote(1, "balance"))
