@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -94,6 +95,21 @@ func (r *resolver) applyItems(l *WorkList, items []WorkItem) error {
 	return err
 }
 
+// precedesMembers takes a multi-tag item, and the members of a rewind. After two promotions those can have the generations and the
+// epochs of different exports. So it compares with the member of the home, unless only another has the epochs of item.
+func precedesMembers(item *WorkItem, members []WorkItem) bool {
+	computeDistance := func(member WorkItem) base.Epoch { return max(member.Epoch, item.Epoch) - min(member.Epoch, item.Epoch) }
+	home := members[max(slices.IndexFunc(members, func(member WorkItem) bool { return member.Shard == item.Shard }), 0)]
+	nearest := slices.MinFunc(members, func(a, b WorkItem) int { return cmp.Compare(computeDistance(a), computeDistance(b)) })
+	if computeDistance(home)-computeDistance(nearest) < minGenerationDistance {
+		return compareRanks(item, &home) < 0
+	}
+	return cmp.Or(cmp.Compare(item.Epoch, nearest.Epoch), cmp.Compare(item.Rank, nearest.Rank)) < 0
+}
+
+// minGenerationDistance is below the difference between the epochs of two generations.
+const minGenerationDistance base.Epoch = 1 << 31
+
 // divideItems returns, by segment, the elements of items that are not in members. None precedes an earlier one of its keys.
 func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members map[*droppedRewind][]WorkItem) ([][]WorkItem, error) {
 	if len(rewinds) == 0 {
@@ -108,10 +124,7 @@ func (l *WorkList) divideItems(items []WorkItem, rewinds rewindSequence, members
 		}
 		segment := rewinds.findSegment(item.Shard, item.Version)
 		if item.ID.Sequence != 0 { // Only its rank relates it to all shards.
-			isLater := func(rewind *droppedRewind) bool { // A removal and a log give the items of two shards different generations.
-				index := slices.IndexFunc(members[rewind], func(member WorkItem) bool { return member.Shard == item.Shard })
-				return compareRanks(item, &members[rewind][max(index, 0)]) < 0
-			}
+			isLater := func(rewind *droppedRewind) bool { return precedesMembers(item, members[rewind]) }
 			segment = (slices.IndexFunc(rewinds, isLater) + len(segments)) % len(segments)
 		}
 		var hashes []uint64
