@@ -68,6 +68,15 @@ func (t *commandTracker) trackChange(c change) (isNew bool) {
 	return isNew
 }
 
+// isRecordThrough reports whether c is a changeTransaction of start or an earlier entry. Only that record has the entry of a reapplied write.
+func isRecordThrough(c change, start raft.ImageMeta) bool {
+	if c.kind != changeTransaction {
+		return false
+	}
+	transaction, err := command.DecodeReapplication(c.key)
+	return err == nil && transaction.Version <= base.ComputeVersion(start.Term, start.Index)
+}
+
 // ListKeysUsedAfter returns, sorted, the keys that the commands after start may have written or deleted, and the other
 // keys on which they had a condition. It omits a key that has only expired.
 func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionKeys [][]byte, _ error) {
@@ -76,6 +85,8 @@ func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionK
 	}
 	var tracker commandTracker
 	changes, isWritten := makeChangeScanner(s.view, &s.record, start.Epoch), map[string]bool{}
+	var recorded []change // They await the record of their transaction.
+	addKey := func(c change) { isWritten[string(c.key)] = isWritten[string(c.key)] || c.kind == changeWrite }
 	for changes.includesConditions = true; ; {
 		next, found, err := changes.readNext()
 		if err != nil {
@@ -85,9 +96,22 @@ func (s *Image) ListKeysUsedAfter(start raft.ImageMeta) (writtenKeys, conditionK
 		}
 		tracker.trackChange(next)
 		isLater := tracker.isInexact || next.epoch > start.Epoch || IsWrittenAfter(start, tracker.version, next.epoch)
-		if isLater && len(next.key) > 0 && (next.kind == changeWrite || next.kind == changeCondition) {
-			isWritten[string(next.key)] = isWritten[string(next.key)] || next.kind == changeWrite
+		isUsed := isLater && len(next.key) > 0 && (next.kind == changeWrite || next.kind == changeCondition)
+		switch {
+		case isUsed && next.isRecorded && next.epoch == start.Epoch:
+			next.key = slices.Clone(next.key)
+			recorded = append(recorded, next)
+		case isUsed:
+			addKey(next)
+		case next.kind >= changeTransaction && len(recorded) > 0:
+			for index, isRetained := 0, isRecordThrough(next, start); index < len(recorded) && !isRetained; index++ {
+				addKey(recorded[index])
+			}
+			recorded = recorded[:0]
 		}
+	}
+	for _, unclaimed := range recorded {
+		addKey(unclaimed)
 	}
 	for _, key := range slices.Sorted(maps.Keys(isWritten)) {
 		if isWritten[key] {

@@ -307,3 +307,21 @@ func TestResolutionOrdersConflictsOfTwoRuns(t *testing.T) {
 		require.Equal(t, fmt.Sprint(1000+stepCount-1), d.readNote(1, "balance"))
 	})
 }
+
+func TestExportOmitsRetainedReappliedDelete(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makeNote(3, "hold", "1"))
+			d.commitWrites(command.Write{Key: d.makeKey(3, "hold"), Delete: true})
+		})
+		d.rejoinOldSite()
+		require.Empty(t, d.applyExports())
+		d.RunFor(100 * time.Millisecond)
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makeNote(3, "note", "dropped"))
+			d.rebuildPrimaryNodes()
+		})
+		require.Contains(t, string(d.dropped), `"merged"`)
+		require.NotContains(t, string(d.dropped), "hold")
+	})
+}
