@@ -9,7 +9,7 @@ Each response of 1 MiB also held the source's only processor for 5 to 12 ms.
 
 **Fix.** A source says in each result whether its writes are late while it has no spare capacity. For 10 s it then gets requests of 96 KiB and no transfers of other sources. That replaces the puller's count of saturated sources.
 
-**Test.** `TestBusySourceKeepsNoTransfersOfSlowLeader` and `TestBusySourceGetsSmallRequests`.
+**Test.** `TestSourceIsBusyWhileItsWritesAreLate`, `TestSourcesThatAreBusyInTurnKeepTheirTransfers`, `TestBusySourceKeepsNoTransfersOfSlowLeader` and `TestBusySourceGetsSmallRequests`.
 
 **Measurements.** `bench/catch-up.py --rate 48000 --sync-seconds 15 --cut-seconds 25 --timeout-seconds 35` ran on tmpfs, with four clusters side by side on 32 cores, in three rounds that alternated with dc4230ee.
 The figures are write p99 in catch-up in ms, and an asterisk marks a run with refused writes. In the rounds in parentheses the host was overloaded, and sync p99 was 160 to 420 ms on dc4230ee and 57 to 91 ms on the variants.
@@ -33,4 +33,4 @@ In all others, it was 52 to 94 ms on dc4230ee and 43 to 82 ms on the variants.
 
 The chosen variant has the p99 of dc4230ee again, within the spread of these few runs. Its multiples of the sync p99 are 2.9, 4.5, 2.5 and 3.9, against 2.7 to 3.9 on dc4230ee, so the promise of 2 is still broken at this load.
 
-**Cost.** Before `upgrade finalize` no source sends the flag, so pullers then move transfers among busy sources without a limit. After 35 s, 100 to 600 MB of the backlog remained, against 90 to 530 on dc4230ee.
+**Cost.** Before `upgrade finalize` no source sends the flag, so pullers then move no transfers, as in dc4230ee. After 35 s, 100 to 600 MB of the backlog remained, against 90 to 530 on dc4230ee.

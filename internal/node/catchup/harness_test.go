@@ -109,6 +109,7 @@ func makeReplicaID(node base.NodeID) base.ReplicaID {
 func newTestCluster(t require.TestingT, shardCount int, emptyNodes ...base.NodeID) *testCluster {
 	c := &testCluster{t: t, now: env.Instant(time.Hour), random: rand.New(rand.NewPCG(1, 2)), nodes: map[base.NodeID]*testNode{}}
 	c.topology = &topology.Topology{Layouts: slices.Repeat([]topology.Layout{{leaderNode, followerNode, voterNode, learnerNode}}, shardCount)}
+	c.topology.ClusterVersion = version.V6
 	meta := raft.ImageMeta{EntryID: raft.EntryID{Index: 1, Term: 1}, Config: &raft.Config{NextSerial: 5}}
 	for id := leaderNode; id <= learnerNode; id++ {
 		site := base.SiteID((id - 1) / 2)

@@ -39,8 +39,13 @@ func (b *peerBacklog) setSize(shard base.ShardID, size int64) {
 
 // isBusy reports whether this node should tell its pullers that more work, or a larger response, would delay its writes.
 func (s *server) isBusy() bool {
-	current := s.host.GetTopology()
-	return current != nil && current.ClusterVersion >= version.V6 && s.entryPacer.GetOptionalRate() < maxRequiredRate
+	return s.hasBusyFlag() && s.entryPacer.GetOptionalRate() < maxRequiredRate
+}
+
+// hasBusyFlag reports whether every source of the cluster says when it is busy.
+func (d *dependencies) hasBusyFlag() bool {
+	current := d.host.GetTopology()
+	return current != nil && current.ClusterVersion >= version.V6
 }
 
 // updateEntryDebt precedes each response with entries. The first one after a pause starts backlogDuration.

@@ -52,7 +52,7 @@ func (p *puller) balanceSources(now env.Instant) {
 // moveOldestTransfers reports whether it has moved any transfer away from busy. It also precedes each request, which would
 // otherwise tie the oldest transfers to that source again.
 func (p *puller) moveOldestTransfers(busy *source) (hasMoved bool) {
-	if busy.saturation <= maxSaturation {
+	if busy.saturation <= maxSaturation || !p.hasBusyFlag() {
 		return false
 	}
 	// The start of the heap has the lowest epochs.
