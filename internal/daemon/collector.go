@@ -19,9 +19,8 @@ const (
 	// spareHeadroom is the part of the process's budget beyond the cache that the heap may use too. During an outage, a
 	// collection every 5 s delays 1% of the writes on one core (journal/design/isolation.md).
 	spareHeadroom = 320 << 20
-	// While the buffers of clients exceed minLimitingBufferSize, the heap should stay within 1.25 times the cache plus budgetedHeapSize.
+	// While clients or commands use the buffer memory, the heap should stay within 1.25 times the cache plus budgetedHeapSize.
 	// The rest of the documented 512 MiB is outside it. The headroom then falls to minLimitedHeadroom plus a fraction of the live size.
-	minLimitingBufferSize  = 16 << 20
 	budgetedHeapSize       = 384 << 20
 	minLimitedHeadroom     = 32 << 20
 	limitedHeadroomDivisor = 6
@@ -39,9 +38,9 @@ const (
 )
 
 // startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
-func startCollectorTuning(cacheSize int64, getBufferSize func() int64) {
+func startCollectorTuning(cacheSize int64, usesBuffers func() bool) {
 	if os.Getenv("GOGC") == "" {
-		tuneCollector(heapSizes{cacheSize, getBufferSize})
+		tuneCollector(heapSizes{cacheSize, usesBuffers})
 		go runEarlyCollections()
 	}
 }
@@ -54,14 +53,14 @@ func readRuntimeMetric(name string) int64 {
 
 // heapSizes are the parts of the heap that have a budget.
 type heapSizes struct {
-	cacheSize     int64
-	getBufferSize func() int64
+	cacheSize   int64
+	usesBuffers func() bool
 }
 
 func tuneCollector(sizes heapSizes) {
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
 	headroom := computeHeapHeadroom(liveSize, sizes.cacheSize)
-	if sizes.getBufferSize() > minLimitingBufferSize {
+	if sizes.usesBuffers() {
 		headroom = min(headroom, computeBudgetedHeadroom(liveSize, sizes.cacheSize))
 	}
 	debug.SetGCPercent(int(100 * headroom / liveSize))

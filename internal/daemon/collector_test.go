@@ -11,7 +11,7 @@ import (
 
 func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 	t.Setenv("GOGC", "")
-	startCollectorTuning(0, func() int64 { return 0 })
+	startCollectorTuning(0, func() bool { return false })
 	for _, size := range []int{8 << 20, 1 << 30, 64 << 20} {
 		live := make([]byte, size)
 		require.Eventually(t, func() bool {

@@ -36,7 +36,7 @@ const (
 // leaderships and votes to its peers.
 func RunNode(ctx context.Context, process *Process) error {
 	process.memory = server.NewBudget()
-	startCollectorTuning(process.Self.CacheSize, process.memory.GetUsedSize)
+	startCollectorTuning(process.Self.CacheSize, process.memory.IsInUse)
 	raiseProcessorCount()
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.makeNodeServer(process.serveNode))
 }

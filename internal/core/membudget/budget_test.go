@@ -23,7 +23,9 @@ func TestOverdraftRefusesReservationsUntilItIsReleased(t *testing.T) {
 
 func TestSharesLeaveMemoryToRequests(t *testing.T) {
 	budget := New(1000)
+	require.False(t, budget.IsInUse())
 	first := budget.OpenShare()
+	require.True(t, budget.IsInUse())
 	require.Equal(t, 500, first.GetTargetSize())
 	first.Add(400)
 	second := budget.OpenShare()

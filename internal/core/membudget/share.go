@@ -25,6 +25,13 @@ func (b *Budget) OpenShare() *Share {
 	return share
 }
 
+// IsInUse reports whether b has a Share, or charges above a sixteenth of its capacity.
+func (b *Budget) IsInUse() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.shares) > 0 || b.usedSize.Load() > b.capacity/16
+}
+
 // Close releases all bytes of s. Later calls of Add have no effect.
 func (s *Share) Close() {
 	if s == nil {
