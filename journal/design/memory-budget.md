@@ -24,7 +24,7 @@ The charges alone left a node at 577 to 582 MiB of 592, because the collector's 
 | Scan the data and the undo records in key order | Not built. It reads the whole shard, and would have to derive the epochs a second way |
 | Read the changes in passes, and keep the lowest keys of each | The work is quadratic beyond one buffer, but a pass only compares two keys for most changes |
 | That, with a map of strings in 96 MiB | With 20 million keys in one shard, the passes were half of the CPU time of the export, which took 499 s on a loaded machine. The node reached 619 MiB of 592, after 539 from the load alone |
-| That, with one array of keys and a hash set of indexes in 64 MiB (chosen) | 380 s for 20 million keys. The peak was 501 MiB with 12 million, and 650 MiB with 20 million, probably because the collector's headroom returned after the sort. That headroom is now limited for the whole export |
+| That, with one array of keys and a hash set of indexes in 64 MiB (chosen) | 380 s for 20 million keys. The peak was 501 MiB with 12 million, and 650 MiB with 20 million, probably because the collector's headroom returned after the sort. With that headroom limited for the whole export, the peak was 561 MiB, and the export took 557 s |
 
 ## The feed
 
