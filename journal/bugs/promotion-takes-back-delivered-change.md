@@ -8,7 +8,7 @@
 
 **Fix.** While the feed is enabled, `dr promote` refuses if nodes are missing and a shard is behind the floor. It names the nodes. With `--confirm-data-loss` it still takes those changes back, and the consumers get `changes_lost`. See [the design](../design/feed-history.md#missing-nodes).
 
-**Test.** `TestPromotionWaitsForOnlyNodeWithDeliveredWrite`.
+**Test.** `TestPromotionWaitsForOnlyNodeWithFloor`.
 
 **Cost.** One more step in such a promotion.
 
@@ -21,3 +21,10 @@ It now lists them under `refusals` and adds the flag to its next steps, and the 
 
 The same test restarted the only node with the changes on an earlier copy of its disk. The refusal needed a missing node, so 26 of 64 changes were taken back without a confirmation.
 It now also counts rolled-back nodes, and restarted ones whose disks are neither verified nor attested. During a switchover an intact restart looks the same, so only a witnessed rollback counts then. `TestPromotionWithRolledBackNodeNeedsConfirmation` shows it.
+
+## A confirmed promotion still took changes back
+
+The refusal left a lost node's operator no choice but to confirm. The feed now [waits for both secondary replicas](../design/feed-history.md#missing-nodes), so the promotion continues its cursor from either one.
+`TestConfirmedPromotionTakesBackNoDeliveredChange` fails without that, and the random promotions excuse `changes_lost` only after two lost nodes instead of one.
+
+The cost is a pause of the default feed while a secondary node is down: for `repair_after`, 5 minutes by default, and the repair (`TestFeedResumesAfterRepairOfSecondaryNode`).

@@ -18,6 +18,13 @@ Version 5 used the epoch of the oldest intent, so the question was where to swit
 The settings have that epoch, and a node serves a generation only with its settings. A cluster that is created at version 6 has the new IDs from the start.
 A start from copies of all disks repeats terms, epochs and indexes, and so IDs. It ends every later cursor.
 
+Both remain open (`TestKnownIssueStartFromCopiedDisksReusesChangeID`). These ways out were examined by reading, and not built:
+
+| Case | Way out | Problem |
+|---|---|---|
+| A forced recovery | Switch a shard's IDs at its forced entry | The entry does not say which cluster version wrote it, so a change after a recovery of version 5 would get two IDs |
+| Copied disks | Add the leader's time or a random number to each record and ID | Only that can separate two starts from the same bytes. It needs a new page format, and a Go client of version 5 would compute other IDs |
+
 ## Cursors
 
 A cursor is a snapshot, whose time tells two histories apart. Only a catalog can check that, and only the promoted nodes had the earlier one.
@@ -40,8 +47,15 @@ because the stored floor can describe the other one. The check of the primary co
 ## Missing nodes
 
 The floor advances with one secondary replica while the other is down, so a promotion without that one took back delivered changes.
-The feed could wait for both replicas. It would then pause from each failure of a secondary node until the end of its repair, and during each move, and a promotion that lacks both would still take changes back.
-Instead such a promotion is refused until the node returns or the operator confirms the loss, as for a shard without any replica. The waiting feed was not built.
+
+| Option | Result |
+|---|---|
+| Refuse that promotion until the node returns or the operator confirms | Built first. A destroyed node does not return, so the changes were still taken back. The refusal stays, because no node stores how far the feed has got |
+| Make the floor itself wait | One failed node would stop the expiry of history, and outside sync every request that requires both sites |
+| The feed waits until the current reports show both replicas of all shards | During a drain some shard is always moving, so the feed would pause until its end |
+| The feed waits for both replicas of each shard, and the controller leader remembers each shard's epoch (chosen) | It pauses while a secondary node is down, and lags by the duration of one move |
+
+A promotion can still take a change back if a shard has lost both secondary replicas together with the primary site. No copy of the change is left then, and a feed cannot wait for more than all replicas.
 
 ## Not done
 

@@ -33,6 +33,7 @@ type Tracker struct {
 	// stalls has the secondary nodes whose complete snapshot is older than snapshot.
 	stalls      map[base.NodeID]snapshotStall
 	assignments assignmentHistory
+	feedCopies  feedCopies
 	// validUntil limits how often all layouts are examined.
 	validUntil env.Instant
 }
@@ -91,13 +92,14 @@ func (t *Tracker) refresh() {
 			isAwaitingReport = true
 		}
 	}
+	copiedEpoch := t.feedCopies.advanceEpoch(current, progress)
 	if t.floor = t.summarizeFloors(storedFloors); !isAwaitingReport {
 		t.snapshot = epoch.FindSecondarySnapshot(current.Layouts, progress)
 		if next := t.findNextFloor(progress, t.floor.proposed.Epoch); next.Epoch > t.floor.proposed.Epoch {
 			t.floor.proposed = next
 		}
 	}
-	t.floor.feedEpoch = t.findFeedEpoch()
+	t.floor.feedEpoch = min(t.findFeedEpoch(), copiedEpoch)
 	t.retainedEpoch = min(t.snapshot.Epoch, t.floor.proposed.Epoch)
 	lacksSecondary := func(layout topology.Layout) bool {
 		return layout[topology.SlotSecondaryVoter] == 0 && layout[topology.SlotLearner] == 0

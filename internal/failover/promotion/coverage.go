@@ -107,7 +107,8 @@ func checkCoverage(view *failover.ClusterView, coverage SiteCoverage, confirmati
 	return errors.Join(checkReplicaCounts(coverage), checkEarlierDisks(coverage), checkLongerLogs(coverage))
 }
 
-// checkFeedCoverage refuses to take back what the default feed may have delivered while one secondary replica was behind.
+// checkFeedCoverage refuses to take back what the default feed may have delivered. No node stores how far that is, so
+// the floor bounds it.
 func checkFeedCoverage(
 	view *failover.ClusterView, survivors []failover.NodeResponse, assessment *proof.Assessment, report *twinkvv1.PromotionReport, options PromoteOptions,
 ) error {
@@ -122,7 +123,7 @@ func checkFeedCoverage(
 	if isConfirmed, err := view.ParseConfirmation(options.ConfirmDataLoss); err != nil || isConfirmed {
 		return err
 	}
-	return fmt.Errorf("%w: %d shards are behind the floor, so the feed's consumers would fail with changes_lost, "+
+	return fmt.Errorf("%w: %d shards are behind the floor, so the feed's consumers may fail with changes_lost, "+
 		"and these nodes are missing or may run on an older disk: %s; nothing is promoted", ErrFeedChangesMissing, shardCount, strings.Join(missingNodes, ", "))
 }
 

@@ -33,10 +33,11 @@ func TestCopiesFollowNodeFailuresMovesAndSwitchover(t *testing.T) {
 	f.verifyCopies("start", copies...)
 
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, "west-1"))
-	f.verifyCopies("secondary node killed", copies...)
+	f.verifyCopies("secondary node killed", copies[1]) // The default feed waits for both secondary replicas.
 	require.NoError(t, f.Cluster.WipeProcesses(f.Context, "west-1"))
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, "west-1"))
 	f.WaitUntilSettled()
+	f.verifyCopies("secondary node rebuilt", copies...)
 	require.NoError(t, f.Cluster.PauseProcesses(f.Context, "east-1"))
 	f.verifyCopies("primary node paused", copies...)
 	require.NoError(t, f.Cluster.ResumeProcesses(f.Context, "east-1"))

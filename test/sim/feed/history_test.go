@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/feedreader"
 	"github.com/puvela/twinkv/test/sim"
@@ -77,6 +79,32 @@ func TestStartFromCopiedDisksEndsLaterCursor(t *testing.T) {
 		consumer.Start()
 		f.waitForError(consumer)
 	})
+}
+
+// Two runs of one seed restart from equal disks, and then execute different transfers.
+func TestKnownIssueStartFromCopiedDisksReusesChangeID(t *testing.T) {
+	t.Parallel()
+	changeIDs := make(chan string, 2)
+	t.Run("starts", func(t *testing.T) {
+		for _, requestID := range []string{"lost", "later"} {
+			t.Run(requestID, func(t *testing.T) {
+				runSchedule(t, sim.Options{NodeCount: 2, ShardCount: 2}, func(f *fixture) {
+					consumer := f.StartConsumer(Options{})
+					simtest.CutPowerOfAll(f.Processes)
+					simtest.StartAllExcept(f.Cluster)
+					f.WaitUntilSettled()
+					credit := command.Write{Key: append(f.GetKeyPrefix(1), "note"...), Value: []byte("1")}
+					transfer := command.Command{RequestID: []byte(requestID), Writes: []command.Write{credit, f.MakePut("note", 10)}}
+					f.FindLeader(1).SubmitRequest(command.Request{Shard: 1, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true}, func(*command.Response) {})
+					f.PollUntil("the change", time.Minute, func() bool { return len(consumer.ListChanges()) > 0 })
+					changeIDs <- consumer.ListChanges()[0].ID
+				})
+			})
+		}
+	})
+	require.Len(t, changeIDs, 2)
+	lostID, laterID := <-changeIDs, <-changeIDs
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, lostID, laterID) })
 }
 
 func TestBacklogOfEarlierGenerationHasItsCursors(t *testing.T) {

@@ -57,23 +57,29 @@ func hasLossyRecovery(c *sim.Cluster) bool {
 
 // excuseLostDisks accepts the errors that the manual documents for the faults that destroy data.
 func excuseLostDisks(c *sim.Cluster) func(error) bool {
-	// The floor advances with one secondary replica while the other is behind, so a promotion without the disk of one
-	// node can take back a change. Its topology gives such a node another store.
-	generation, hasLostNode := c.Generation, false
-	var observePromotions func()
-	observePromotions = func() {
+	// A promotion without the disks of two nodes can lack both secondary replicas of a shard. Its topology gives such a node
+	// another store.
+	generation, lostNodeCount := c.Generation, 0
+	countLostNodes := func() {
 		if current := c.GetTopology(); current != nil && current.Generation > max(generation, 1) {
 			generation = current.Generation
-			hasLostNode = hasLostNode || slices.ContainsFunc(c.GetSiteNodes(current.PrimarySite), func(p *sim.Process) bool {
-				return p.IsDamaged || current.FindNode(p.Spec.ID) == nil || current.FindNode(p.Spec.ID).StoreSerial != p.InspectDisk().Identity.Store.GetStoreSerial()
-			})
+			for _, p := range c.GetSiteNodes(current.PrimarySite) {
+				if node := current.FindNode(p.Spec.ID); p.IsDamaged || node == nil || node.StoreSerial != p.InspectDisk().Identity.Store.GetStoreSerial() {
+					lostNodeCount++
+				}
+			}
 		}
+	}
+	var observePromotions func()
+	observePromotions = func() {
+		countLostNodes()
 		c.Schedule(10*time.Millisecond, observePromotions)
 	}
 	observePromotions()
 	return func(err error) bool {
 		if errors.Is(err, feedreader.ErrLost) {
-			return hasLossyRecovery(c) || hasLostNode
+			countLostNodes() // The error can precede the next observation.
+			return hasLossyRecovery(c) || lostNodeCount >= 2
 		}
 		return errors.Is(err, feedreader.ErrExpired) && c.Counts["low disk space"]+c.Counts["unreadable values"]+c.Counts["unreadable key range"] > 0
 	}

@@ -8,14 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/net/feedreader"
@@ -190,14 +188,14 @@ func TestPromotionWithoutDeliveredWriteEndsCursor(t *testing.T) {
 	})
 }
 
-// loseOnlyNodeWithDeliveredWrite fences the primary site, and returns the secondary node, which is down.
-func (f *fixture) loseOnlyNodeWithDeliveredWrite(consumer *Consumer) (voter *sim.Process) {
+// loseOnlyNodeWithWrite fences the primary site, and returns the secondary node, which is down.
+func (f *fixture) loseOnlyNodeWithWrite() (voter *sim.Process) {
 	layout := f.GetLayout(0)
 	voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
 	learner.HoldDown()
 	f.RunFor(5 * time.Second)
-	f.CommitTransaction(f.MakePut("delivered", 100))
-	consumer.CheckCompleteness()
+	f.CommitTransaction(f.MakePut("one-copy", 100))
+	f.RunFor(30 * time.Second)
 	fence := f.DestroySite(simtest.East)
 	voter.HoldDown()
 	simtest.Release(learner)
@@ -207,16 +205,33 @@ func (f *fixture) loseOnlyNodeWithDeliveredWrite(consumer *Consumer) (voter *sim
 	return voter
 }
 
-// The floor advances with one secondary replica while the other is down.
-func TestKnownIssueConfirmedPromotionTakesBackDeliveredChange(t *testing.T) {
+// The floor advances with one secondary replica while the other is down, and the feed must not.
+func TestConfirmedPromotionTakesBackNoDeliveredChange(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
-		consumer := f.StartConsumer(expectError(feedreader.ErrLost))
-		f.loseOnlyNodeWithDeliveredWrite(consumer)
-		require.Len(t, consumer.ListChanges(), 1)
+		consumer := f.StartConsumer(Options{})
+		f.loseOnlyNodeWithWrite()
+		require.Empty(t, consumer.ListChanges())
 		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{ConfirmDataLoss: sim.ClusterName})
-		f.waitForError(consumer)
-		contents := f.ReadContents()
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, contents, string(f.MakeKey("delivered"))) })
+		require.NotContains(t, f.ReadContents(), string(f.MakeKey("one-copy")))
+		f.CommitTransaction(f.MakePut("promoted", 100))
+		f.RestoreSite(simtest.West)
+		f.Rejoin(simtest.East)
+		f.WaitUntilSettled()
+		consumer.CheckCompleteness()
+		require.Len(t, consumer.ListChanges(), 1)
+	})
+}
+
+func TestFeedResumesAfterRepairOfSecondaryNode(t *testing.T) {
+	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 2}, func(f *fixture) {
+		f.AllowsRebuilds = true
+		consumer := f.StartConsumer(Options{})
+		f.GetLayout(0)[topology.SlotLearner].HoldDown()
+		f.RunFor(5 * time.Second)
+		f.CommitTransaction(f.MakePut("one-copy", 100))
+		f.RunFor(10 * time.Second)
+		require.Empty(t, consumer.ListChanges())
+		f.PollUntil("the change", 6*time.Minute, func() bool { return len(consumer.ListChanges()) == 1 })
 	})
 }
 
@@ -254,10 +269,10 @@ func TestFeedWithoutStartContinuesAfterPromotion(t *testing.T) {
 	})
 }
 
-func TestPromotionWaitsForOnlyNodeWithDeliveredWrite(t *testing.T) {
+func TestPromotionWaitsForOnlyNodeWithFloor(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
 		consumer := f.StartConsumer(Options{})
-		voter := f.loseOnlyNodeWithDeliveredWrite(consumer)
+		voter := f.loseOnlyNodeWithWrite()
 		_, err := promotion.PromoteSecondary(f.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.ErrorIs(t, err, promotion.ErrFeedChangesMissing)
 		require.ErrorContains(t, err, voter.Spec.Name)
@@ -279,15 +294,14 @@ func TestPromotionWithRolledBackNodeNeedsConfirmation(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
 		consumer, layout := f.StartConsumer(expectError(feedreader.ErrLost)), f.GetLayout(0)
 		voter, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
-		backup := voter.CopyDisk()
-		learner.HoldDown()
-		f.RunFor(5 * time.Second)
+		backup, learnerBackup := voter.CopyDisk(), learner.CopyDisk()
 		f.CommitTransaction(f.MakePut("delivered", 100))
 		consumer.CheckCompleteness()
 		fence := f.DestroySite(simtest.East)
 		voter.RestoreDisk(backup)
 		voter.Start()
-		simtest.Release(learner)
+		learner.RestoreDisk(learnerBackup)
+		learner.Start()
 		f.RunFor(3 * time.Second)
 		_, err := promotion.FencePrimary(f.NewCoordinator(nil), fence)
 		require.NoError(t, err)
