@@ -6,7 +6,7 @@
 
 **Cause.** A rejection was final once the current members in the other site had confirmed the leader's term.
 
-**Fix.** The configuration that removes an unconfirmed member of the other site has a flag. Rejections outside sync are `outcome-unknown` for 20 minutes from that removal, or from the election of a leader that finds the flag.
+**Fix.** The configuration that removes an unconfirmed member of the other site has a flag. Rejections are `outcome-unknown` for 20 minutes from that removal, or from the election of a leader that finds the flag.
 A retry cannot follow its first attempt by more. The leader clears the flag when it next plans a step after that.
 
 | Rejected option | Reason |
@@ -15,8 +15,9 @@ A retry cannot follow its first attempt by more. The leader clears the flag when
 | The promotion drops the unproven entries if a member is missing | After a link cut they include sync writes |
 | Keep the member until it confirms | A dead node would block its repair |
 
-**What remains.** A rejection in sync is final, and like a sync write it does not survive the loss of the primary site and both secondary replicas.
+**In sync.** The first fix exempted a rejection that both sites held. But a promotion without the secondary voter continues from the learner, and one without both from a replaced replica, and either may have missed the term.
+The exemption is gone. A learner confirms up to 40 ms after the voter, so for the first second of a term, a leader whose unconfirmed members are reachable makes the sender repeat the write instead.
 
-**Test.** `TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner` and `TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired`.
+**Test.** `TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner`, `TestRejectionInSyncIsNotFinalWithoutLearner`, `TestRejectionInSyncIsFinalRightAfterElection` and `TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired`.
 
-**Cost.** Those 20 minutes, in shards that changed their leader while a secondary member was away. One bit in a configuration, from cluster version 6 on.
+**Cost.** The absence of that member and those 20 minutes, in every mode, in shards that changed their leader while a secondary member was away. One bit in a configuration, from cluster version 6 on.

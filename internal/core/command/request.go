@@ -121,7 +121,8 @@ type Response struct {
 	// RequireBothSites observed.
 	BothSites bool
 	// MayBeRevived is set on a rejection if the other site may hold an earlier attempt with its request ID, which the
-	// leader's log lacks. A promotion would keep that attempt, and drop the rejection.
+	// leader's log lacks. A promotion would keep that attempt, and drop the rejection. With BothSites, that takes a promotion
+	// without the secondary voter, and the stream omits BothSites.
 	MayBeRevived bool
 	// RecoveryToken is the node's when it read Result or Page, or zero if it has none.
 	RecoveryToken recoverytoken.Token

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
@@ -13,11 +14,15 @@ import (
 
 // A leader sends an entry before its own disk has it, so a member in the other site can hold an entry of an earlier term
 // that no later leader knows. A promotion keeps such an entry, even if a later leader has rejected its retry.
+// That includes a rejection in both sites, because the promotion may lack the members that hold it.
 // In a shard with only one site, a forced recovery does the same with the log of any member.
 
 // unconfirmedRemovalDuration is how long after its removal the log of a member can have the first attempt of a retry. A promotion
 // that lacks the current members uses that log, and its nodes need not know of the removal.
 const unconfirmedRemovalDuration = kv.DefaultDeduplicationWindow + recoverytoken.MaxCallAge
+
+// confirmationTimeout is how long after the start of a term its reachable members usually hold its first entry.
+const confirmationTimeout = time.Second
 
 func (r *replica) isInOtherSite(member raft.Member) bool {
 	return member.Site != r.partition.options.Self.Site
@@ -92,4 +97,16 @@ func (r *replica) mayHaveRevivableEntries() bool {
 		l.unconfirmedIndex = 0
 	}
 	return l.unconfirmedIndex != 0 || r.partition.now < l.removalExpiresAt
+}
+
+// expectsConfirmation reports whether mayHaveRevivableEntries of term is about to become false, or is for another leader to decide.
+func (r *replica) expectsConfirmation(term base.Term) bool {
+	l, now := r.leadership, r.partition.now
+	if l == nil || l.term != term {
+		return true
+	}
+	return now.Sub(l.startedAt) < confirmationTimeout && now >= l.removalExpiresAt &&
+		!slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+			return r.isInOtherSite(member) && !r.hasConfirmedTerm(member) && !r.IsReachable(member.ID)
+		})
 }

@@ -107,10 +107,14 @@ func (p *Partition) sendAcknowledgment(a *acknowledgment) {
 		a.leader.confirmReplay(a)
 		return
 	}
+	isInBothSites := a.write.requireBothSites || p.isInSync()
+	if a.mayBeRevived && isInBothSites && a.leader.expectsConfirmation(a.exposed.Term) { // The repetition gets a final rejection.
+		a.leader.failWrite(&a.write, command.CodeLeadershipLost)
+		return
+	}
 	write, response := &a.write, p.makeResponse(command.CodeOK)
 	response.Result = write.result
-	response.BothSites = write.requireBothSites || p.isInSync()
-	response.MayBeRevived = a.mayBeRevived && !response.BothSites
+	response.BothSites, response.MayBeRevived = isInBothSites, a.mayBeRevived
 	latency := p.now.Sub(write.AcceptedAt)
 	p.load.CompleteRequest(write.size, latency)
 	p.load.AddExemptSize(-write.exemptSize)

@@ -180,6 +180,7 @@ func TestLaterLeaderOfRecoveredShardRefusesEarlierCall(t *testing.T) {
 					require.Contains(t, c.GetSite(simtest.East), c.FindLeader(0))
 				}
 				require.Equal(t, token, fetchToken(c, 0))
+				c.RunFor(100 * time.Millisecond) // Until the secondary members have confirmed the term, the leader has a rejection repeated.
 				refusal := sendWithClaim(c, write, 0, recoverytoken.Claim{Token: earlierToken})
 				require.Equal(t, command.CodeNotServing, refusal.Code)
 				require.Positive(t, refusal.ClaimRefusal.Age)

@@ -293,6 +293,56 @@ func TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired(t *testing.
 	})
 }
 
+// Only the learner gets the first attempt of an insert, and then misses the next term. The mode stays sync.
+func TestRejectionInSyncIsNotFinalWithoutLearner(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.AllowsRebuilds = true
+		layout, key := c.GetLayout(0), c.GetKey(0, 1)
+		leader, learner := layout[0], layout[3]
+		simtest.EndRelay(leader)
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			return frame.Header.Kind != wire.KindShardMessages || frame.From != leader || frame.To == learner
+		}
+		insert := c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key}}, Writes: []command.Write{{Key: key, Value: key}}})
+		first := c.SubmitAttempt(leader, insert)
+		c.WaitUntil("the learner's entry", time.Second, func() bool { return learner.HoldsEntry(0, first.Entry) })
+		simtest.HoldDownNodes(leader, learner)
+		c.RunOperations(time.Minute, c.NewPut(0, 1))
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		simtest.Release(leader)
+		retryInsert := func() (mayBeRevived bool) {
+			rejection := simtest.RunSingleAttempt(c, insert).Response
+			require.Equal(t, []any{command.StatusConditionFailed, base.ModeSync}, []any{rejection.Result.Status, rejection.StateID.GetMode()})
+			return rejection.MayBeRevived
+		}
+		c.RunFor(10 * time.Second)
+		require.True(t, retryInsert())
+		c.RunAdmin(&twinkvv1.RemoveNodeRequest{Name: learner.Spec.Name})
+		c.RunFor(time.Minute)
+		require.Nil(t, c.FindLeader(0).GetGroup(0).GetConfig().FindNode(learner.Spec.ID))
+		require.True(t, retryInsert(), "a promotion can use the log of the replaced learner")
+	})
+}
+
+// The learner acknowledges the new term later than the secondary voter.
+func TestRejectionInSyncIsFinalRightAfterElection(t *testing.T) {
+	simtest.RunSchedule(t, func(c *sim.Cluster, a, b, _, l *sim.Process) {
+		c.Network.Filter = func(frame *sim.Frame) bool { return frame.Header.Kind != wire.KindShardMessages || frame.To != l }
+		a.HoldDown()
+		c.WaitUntil("B to lead", 5*time.Second, func() bool { return b.GetGroup(0).HasCommittedInTerm() })
+		c.Schedule(100*time.Millisecond, func() { c.Network.Filter = nil })
+		key := c.GetKey(0, 2)
+		write := c.NewWrite(0, command.Command{Conditions: []command.Condition{{Key: key, Version: 1}}, Writes: []command.Write{{Key: key}}})
+		c.RunOperations(time.Minute, write)
+		require.Equal(t, command.StatusConditionFailed, write.Response.Result.Status)
+		require.False(t, write.Response.MayBeRevived)
+		simtest.Release(a)
+	})
+}
+
 func restartLeader(c *sim.Cluster) {
 	leader := c.FindLeader(0)
 	leader.Kill()
