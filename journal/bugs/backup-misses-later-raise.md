@@ -32,3 +32,20 @@ A restore into a cluster from copied disks raised nothing once that cluster's ve
 ## Cost
 
 None.
+
+## Why no earlier decision avoids it
+
+This covers [simultaneous restores](simultaneous-restores-repeat-versions.md) too. It is model-labelled, and nothing was built.
+
+A restore must work from the backup and an empty cluster alone, because all else may be destroyed. Suppose that two clusters continue one backup without knowing of each other. Each chooses its versions from the same
+files, its clock and its random cluster ID. To share no version in every case, each of the 2^63 IDs needs its own range, and there are 2^53 versions. To be higher, the later one needs a fact that reached neither its files nor its machines.
+
+| Earlier decision | Why it does not help |
+|---|---|
+| Refuse a restore without `--known-version` | An operator who has no version needs a waiver, and then has the same result. Two simultaneous restores would pass the same true version, and still collide |
+| Refuse to restore a backup into a cluster with backups of its own | That removes one of the events. Promotions, copied disks and a second restore remain |
+| Put the cluster's identity into the recovery token, and send that with each condition | The token has about 11 unused bits, so it has the same collisions at a lower rate |
+| Record each restore with a third party | That is the file `restores`. A copy of the backup has a copy of it, and a restore that needs one particular service fails in the disaster that it is for |
+| Make a version an opaque value with the whole cluster ID | That ends false matches, though not the lack of order. But it replaces the integer in every API, client and application, and the versions that applications have stored would still have no identity |
+
+So it holds for versions that are integers below 2^53. Within one cluster, no version is reused.

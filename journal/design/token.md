@@ -67,7 +67,7 @@ They are not in the format of `dr reconcile`, whose files belong to a promotion,
 
 ## Two candidates for limits
 
-[Both were checked](limits.md). The first has since [been fixed](../bugs/late-call-without-token.md) for promotions.
+[Both were checked](limits.md). The first has since [been fixed](../bugs/late-call-without-token.md) for promotions, and the second is a known issue.
 
 **A late call without a token.** In history A, a caller sends an insert with ID x, a load balancer holds it, and the primary site rejects the retry in async. In history B, nobody has used x.
 In both, the primary site is then destroyed, the other is promoted, and the same bytes arrive on a new connection: in A from the load balancer, in B from a new caller.

@@ -139,7 +139,7 @@ func TestRejectionInOneSiteIsNotFinalWithoutFormerLeader(t *testing.T) {
 	})
 }
 
-func TestLimitRecoveryCanReviveFinalRejection(t *testing.T) {
+func TestKnownIssueRecoveryCanReviveFinalRejection(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
