@@ -6,6 +6,7 @@
 //   - GetState shows only committed changes, in log order.
 //   - It votes only after a majority has compared its disk with their witnesses of it. An empty or rolled-back
 //     disk joins under a new replica ID (I9).
+//   - While a voter that could expose a rollback is silent, it elects no leader without a primary replica of each shard (I5).
 //   - At most one group of a generation has a quorum, and none does after it learns of a later generation.
 //   - A new Leadership learns an upper bound of the lease grants of all earlier ones (I6).
 //

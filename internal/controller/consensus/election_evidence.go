@@ -6,7 +6,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/puvela/twinkv/internal/controller/metadata"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/invariants"
+	"github.com/puvela/twinkv/internal/core/timing"
+	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
@@ -22,6 +25,9 @@ func (e NodeEvidence) IsAheadOf(state *metadata.State) bool {
 
 // mayElect reports whether this replica may start or grant a pre-vote for a log that ends at last.
 func (r *Replica) mayElect(last raft.EntryID) bool {
+	if r.waitsForWitness() {
+		return false
+	}
 	if r.group.GetLastID().IsBehind(last) {
 		return true // The candidate has applied this rule to its own log.
 	}
@@ -42,16 +48,53 @@ func (r *Replica) mayElect(last raft.EntryID) bool {
 func (r *Replica) hasUncheckedVoter() bool {
 	return slices.ContainsFunc(r.group.GetConfig().Members, func(member raft.Member) bool {
 		other := r.findPeer(member.ID.GetNode())
-		return !member.IsLearner() && other != nil && !other.hasCheckedDisk
+		return !member.IsLearner() && other != nil && !other.hasCheckedAsMember
 	})
 }
 
 // MayLackCommittedChange reports whether the quorum may contain a rolled-back disk, whose only witness is down.
-func (l *Leadership) MayLackCommittedChange() bool {
-	r := l.replica
+func (l *Leadership) MayLackCommittedChange() bool { return l.replica.mayLackCommittedChange() }
+
+func (r *Replica) mayLackCommittedChange() bool {
 	return r.hasUncheckedVoter() || slices.ContainsFunc(r.peers, func(other *peer) bool {
 		return other.last.HasUncheckedVoter && r.isParticipating(other) && r.isVoter(other.header.From)
 	})
+}
+
+func (r *Replica) lacksWitness() bool {
+	_, isFound := r.findShardWithoutWitness()
+	return isFound
+}
+
+// waitsForWitness is lacksWitness, and logs the start of each wait.
+func (r *Replica) waitsForWitness() bool {
+	shard, isFound := r.findShardWithoutWitness()
+	if isFound && !r.hasLoggedWitnessWait {
+		r.logger.Warn("a voter and both primary replicas of a shard are silent, and may know a later state than this controller's log; "+
+			"start one of them, or run `twinkv dr recover-controllers`", "shard", shard, "state_id", r.state.Mode.ActiveID)
+	}
+	r.hasLoggedWitnessWait = isFound
+	return isFound
+}
+
+// findShardWithoutWitness returns a shard that can have committed writes in an async state which a rollback has erased from the
+// quorum, without any trace on a running node. A leader would announce the earlier state, and later start that one again (I5).
+func (r *Replica) findShardWithoutWitness() (shard base.ShardID, isFound bool) {
+	state := &r.state.Mode
+	if next := state.ActiveID.GetNextAsync(); next == state.ActiveID || next == state.RequiredAsyncID || !r.mayLackCommittedChange() {
+		return 0, false
+	}
+	// A node without directives reports to every controller. One that was never admitted has activated no state.
+	hiddenNodes := map[base.NodeID]bool{}
+	for _, node := range r.state.Topology.Nodes {
+		contact := r.nodeContacts[node.ID]
+		hiddenNodes[node.ID] = !contact.IsLive(r.now, timing.ReportTimeout) && r.state.FindRecord(node.ID).AdmissionCount > 0
+	}
+	index := slices.IndexFunc(r.state.Topology.Layouts, func(layout topology.Layout) bool {
+		partner := layout[topology.SlotPrimaryVoter]
+		return hiddenNodes[layout[topology.SlotLeader]] && (partner == 0 || hiddenNodes[partner])
+	})
+	return base.ShardID(max(index, 0)), index >= 0
 }
 
 // lacksReportedState reports whether the nodes would still be ahead if the whole log were applied.

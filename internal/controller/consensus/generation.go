@@ -41,6 +41,11 @@ func (r *Replica) ObserveNodeFrame(header *wire.Header, report *controlpb.Report
 		return nil
 	}
 	r.nodeEvidence.hasFrame = true
+	if header.From.GetStoreSerial() >= node.StoreSerial {
+		contact := r.nodeContacts[node.ID]
+		contact.RecordMessage(r.now)
+		r.nodeContacts[node.ID] = contact
+	}
 	if node.Site != r.options.Self.Site {
 		r.nodeEvidence.RemoteContact = r.now
 	}

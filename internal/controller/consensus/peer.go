@@ -31,6 +31,8 @@ type peer struct {
 	witness *controlpb.Witness
 	// hasCheckedDisk is set once its witness of this process's disk has been received and found consistent.
 	hasCheckedDisk bool
+	// hasCheckedAsMember is set once it has done so from a disk of this group. An empty disk is no witness.
+	hasCheckedAsMember bool
 }
 
 func (r *Replica) findPeer(id base.NodeID) *peer {
@@ -172,6 +174,7 @@ func (r *Replica) ReceivePeerMessage(header *wire.Header, message *controlpb.Pee
 	// Only a message that names this process was sent after it started.
 	isFresh := base.IncarnationID(message.RecipientIncarnation) == r.incarnation
 	other.recordMessage(r.now, header, message, isFresh)
+	other.hasCheckedAsMember = other.hasCheckedAsMember || isFresh && (r.state == nil || r.isInGroup(other))
 	if isRestarted {
 		r.reviewConfirmation()
 	}

@@ -21,7 +21,7 @@ func (r *Replica) hasQuorum() bool {
 	if r.group == nil || !r.isVerified || r.isSuperseded || !r.isVoter(r.group.GetID().GetStore()) {
 		return false
 	}
-	return r.group.HasReachableQuorum() && !r.lacksReportedState()
+	return r.group.HasReachableQuorum() && !r.lacksReportedState() && (r.leadership != nil || !r.lacksWitness())
 }
 
 // MayElectLeader reports whether some group of generation has a quorum, or has just been created.

@@ -19,6 +19,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
+	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -85,7 +86,11 @@ type Replica struct {
 	isSuperseded bool
 	// hasLoggedLack is set while the log is known to end before the state that storage nodes report.
 	hasLoggedLack bool
+	// hasLoggedWitnessWait is the last result of waitsForWitness.
+	hasLoggedWitnessWait bool
 
+	// nodeContacts has the last frame from the current store of each storage node.
+	nodeContacts map[base.NodeID]liveness.Contact
 	nodeEvidence NodeEvidence
 	rounds       receivedRounds
 	bootstrap    bootstrapState
@@ -98,7 +103,7 @@ func Open(environment env.Environment, directory disk.FS, host Host, options Opt
 	r := &Replica{
 		environment: environment, host: host, options: options, logger: options.Logger, now: now,
 		incarnation:  base.IncarnationID(environment.GetRandom().Uint64() | 1),
-		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)},
+		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)}, nodeContacts: map[base.NodeID]liveness.Contact{},
 		// An earlier process may have acknowledged a lease round just before this one started.
 		rounds:    receivedRounds{lastGrant: now},
 		mtu:       mtuState{retries: map[base.NodeID]retryPeriod{}},

@@ -155,20 +155,91 @@ func restartControllersWithoutWitnesses(c *sim.Cluster, t *testing.T, hidesAsync
 	return deadNodes
 }
 
-func TestLimitRolledBackControllerForgetsAsyncState(t *testing.T) {
+// recoverControllersWithoutWitnesses requires that the survivors of the schedule above elect no leader until an operator's recovery.
+func recoverControllersWithoutWitnesses(c *sim.Cluster, t *testing.T) {
+	require.False(t, c.GetControllerLeader().IsRunning())
+	request := &twinkvv1.RecoverControllersRequest{ClusterName: sim.ClusterName}
+	response, err := c.GetSiteNodes(simtest.West)[0].CallAdmin(request)
+	require.NoError(t, err)
+	require.True(t, response.(*twinkvv1.OperationResponse).Changed)
+}
+
+func TestRolledBackControllerWaitsForWitness(t *testing.T) {
+	for name, isHolderReplaced := range map[string]bool{"the holder is down": false, "the holder has an empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+				deadNodes := restartControllersWithoutWitnesses(c, t, true)
+				holder := c.GetControllerLeader()
+				require.False(t, holder.IsRunning())
+				c.AllowsRebuilds = true
+				if isHolderReplaced {
+					holder.WipeDisk()
+					simtest.Release(holder)
+					c.RunFor(15 * time.Second) // The simulation fails at any announcement of state 1.
+					holder.HoldDown()
+					c.RunFor(2 * time.Second)
+				}
+				c.ForgetDirectives() // The new group continues state 2 once the leases have expired.
+				recoverControllersWithoutWitnesses(c, t)
+				c.PollUntil("the end of state 2", time.Minute, func() bool {
+					require.NotEqualValues(t, base.InitialStateID, c.GetSummary().GetStateId())
+					return c.GetStateID() == 3
+				})
+				require.False(t, simtest.RecoverShards(c, t, deadNodes).Complete)
+			})
+		})
+	}
+}
+
+// Only the shard's leader learns of state 2, and answers a write that its follower has stored before. That write survives.
+func TestKnownIssueAsyncStateOfOneNodeIsForgotten(t *testing.T) {
 	t.Parallel()
-	_, err := sim.Run(sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) { restartControllersWithoutWitnesses(c, t, true) })
+	_, err := sim.Run(sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		holder, layout := c.GetControllerLeader(), c.GetLayout(0)
+		followers := slices.DeleteFunc(simtest.ListSiteControllers(c, simtest.East), func(p *sim.Process) bool { return p == holder })
+		followers[1].CutPower()
+		backup := followers[0].CopyDisk()
+		c.Network.Filter = func(frame *sim.Frame) bool {
+			isWitness := slices.Contains([]*sim.Process{holder, followers[0], layout[0]}, frame.To)
+			return frame.From.Spec.Site == frame.To.Spec.Site && (frame.Header.StateID < 2 || isWitness)
+		}
+		write := c.NewPut(0, 0)
+		c.RunOperations(20*time.Second, write)
+		require.EqualValues(t, 2, write.Response.StateID)
+		followers[0].RestoreDisk(backup)
+		simtest.HoldDownNodes(holder, layout[0])
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		c.Network.Filter = nil
+		sim.MakeGroupStart(followers)()
+		c.RunFor(15 * time.Second)
+	})
 	if err != nil {
 		require.ErrorContains(t, err, "announces stateID=1 after 2")
 	}
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
-// The survivors cannot tell this schedule from the one above, in which a write of state 2 is on the dead nodes alone.
+// loseShardBesideUncheckedControllers has two restarted controllers elect a leader without the third, and then stops both primary replicas.
+func loseShardBesideUncheckedControllers(c *sim.Cluster) {
+	c.WaitUntilSettled()
+	holder, layout := c.GetControllerLeader(), c.GetLayout(0)
+	followers := slices.DeleteFunc(simtest.ListSiteControllers(c, simtest.East), func(p *sim.Process) bool { return p == holder })
+	holder.HoldDown()
+	simtest.CutPowerOfAll(followers)
+	c.RunFor(2 * sim.MaxRetransmissionTime)
+	sim.MakeGroupStart(followers)()
+	c.WaitUntil("another leader", time.Minute, func() bool { return c.GetControllerLeader() != holder })
+	simtest.HoldDownNodes(layout[:2]...)
+	c.RunFor(15 * time.Second)
+}
+
+// The leader cannot exclude an async state that only the dead machines know.
 func TestControllersWithoutWitnessesProveNoSync(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
-		restartControllersWithoutWitnesses(c, t, false)
+		loseShardBesideUncheckedControllers(c)
 		report, _ := c.Promote(c.DestroySite(simtest.East))
 		require.Equal(t, []uint64{2}, report.PossiblyMissingStateIds)
 	})
@@ -178,7 +249,7 @@ func TestControllersWithoutWitnessesProveNoSync(t *testing.T) {
 func TestShortCutWithoutLeasesStaysInSync(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
-		restartControllersWithoutWitnesses(c, t, false)
+		loseShardBesideUncheckedControllers(c)
 		require.Equal(t, base.InitialStateID, c.GetStateID())
 		heal := c.Network.CutLink()
 		c.RunFor(2500 * time.Millisecond)
@@ -201,12 +272,14 @@ func TestLeasesResumeWithoutAbsentController(t *testing.T) {
 	})
 }
 
-// Controllers that waited for a witness in the schedule above would prevent this recovery.
+// The operator can end the wait for a witness, and then recover the shard.
 func TestRecoveryNeedsControllersWithoutWitnesses(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
 		c.AllowsRebuilds = true
-		simtest.RecoverShards(c, t, restartControllersWithoutWitnesses(c, t, false))
+		deadNodes := restartControllersWithoutWitnesses(c, t, false)
+		recoverControllersWithoutWitnesses(c, t)
+		simtest.RecoverShards(c, t, deadNodes)
 		c.RunOperations(time.Minute, c.NewPut(0, 0))
 	})
 }
