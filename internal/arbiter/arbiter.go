@@ -6,6 +6,7 @@
 //
 //   - A fence returns every state ID that an earlier reply has acknowledged.
 //   - No reply acknowledges a new state ID after a fence.
+//   - Every reply after a fence names the site of that first fence.
 //
 // A disk cannot know that it was rolled back, and the only other witness of a record may have been destroyed. So the
 // Id survives a restart only if the host's watermark proves that the disk is current. Both sites rely only on the Id
@@ -101,9 +102,10 @@ func (a *Arbiter) ExecuteRequest(request *arbiterpb.Request) (*arbiterpb.State, 
 	next := proto.CloneOf(a.state)
 	if request.Generation > next.Generation {
 		next.ClusterId, next.Generation, next.StateId, next.Fenced = request.ClusterId, request.Generation, 0, false
+		next.FencedSite = nil
 	}
 	if request.Generation == next.Generation && !next.Fenced {
-		next.StateId, next.Fenced = max(next.StateId, request.StateId), request.Fence
+		next.StateId, next.Fenced, next.FencedSite = max(next.StateId, request.StateId), request.Fence, request.FencedSite
 	}
 	if !request.Fence {
 		next.RevokedNames = slices.Compact(slices.Sorted(slices.Values(append(next.RevokedNames, request.RevokedNames...))))

@@ -33,7 +33,9 @@ type Request struct {
 	// The names of revoked certificates, to add to those of the State. Only a controller's request has them.
 	RevokedNames []string `protobuf:"bytes,5,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// Return the State without a change. The other fields are ignored.
-	IsQuery       bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	IsQuery bool `protobuf:"varint,6,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// With fence, the index of the site that is fenced. An earlier release omits it.
+	FencedSite    *uint32 `protobuf:"varint,7,opt,name=fenced_site,json=fencedSite,proto3,oneof" json:"fenced_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Request) GetIsQuery() bool {
 	return false
 }
 
+func (x *Request) GetFencedSite() uint32 {
+	if x != nil && x.FencedSite != nil {
+		return *x.FencedSite
+	}
+	return 0
+}
+
 // State is all that an arbiter stores.
 type State struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -126,8 +135,10 @@ type State struct {
 	RevokedNames []string `protobuf:"bytes,7,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
 	// The highest cluster version of the arbiter's binary, or zero if that is below 6. It is not stored.
 	MaxClusterVersion uint32 `protobuf:"varint,8,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the first fence of generation.
+	FencedSite    *uint32 `protobuf:"varint,9,opt,name=fenced_site,json=fencedSite,proto3,oneof" json:"fenced_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -216,11 +227,18 @@ func (x *State) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *State) GetFencedSite() uint32 {
+	if x != nil && x.FencedSite != nil {
+		return *x.FencedSite
+	}
+	return 0
+}
+
 var File_internal_arbiter_arbiterpb_arbiter_proto protoreflect.FileDescriptor
 
 const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"\n" +
-	"(internal/arbiter/arbiterpb/arbiter.proto\x12\x0etwinkv.arbiter\"\xb9\x01\n" +
+	"(internal/arbiter/arbiterpb/arbiter.proto\x12\x0etwinkv.arbiter\"\xef\x01\n" +
 	"\aRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -230,7 +248,10 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"\bstate_id\x18\x03 \x01(\x04R\astateId\x12\x14\n" +
 	"\x05fence\x18\x04 \x01(\bR\x05fence\x12#\n" +
 	"\rrevoked_names\x18\x05 \x03(\tR\frevokedNames\x12\x19\n" +
-	"\bis_query\x18\x06 \x01(\bR\aisQuery\"\xfa\x01\n" +
+	"\bis_query\x18\x06 \x01(\bR\aisQuery\x12$\n" +
+	"\vfenced_site\x18\a \x01(\rH\x00R\n" +
+	"fencedSite\x88\x01\x01B\x0e\n" +
+	"\f_fenced_site\"\xb0\x02\n" +
 	"\x05State\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -242,7 +263,10 @@ const file_internal_arbiter_arbiterpb_arbiter_proto_rawDesc = "" +
 	"\bstate_id\x18\x05 \x01(\x04R\astateId\x12\x16\n" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12#\n" +
 	"\rrevoked_names\x18\a \x03(\tR\frevokedNames\x12.\n" +
-	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion2D\n" +
+	"\x13max_cluster_version\x18\b \x01(\rR\x11maxClusterVersion\x12$\n" +
+	"\vfenced_site\x18\t \x01(\rH\x00R\n" +
+	"fencedSite\x88\x01\x01B\x0e\n" +
+	"\f_fenced_site2D\n" +
 	"\aArbiter\x129\n" +
 	"\aExecute\x12\x17.twinkv.arbiter.Request\x1a\x15.twinkv.arbiter.StateB5Z3github.com/puvela/twinkv/internal/arbiter/arbiterpbb\x06proto3"
 
@@ -278,6 +302,8 @@ func file_internal_arbiter_arbiterpb_arbiter_proto_init() {
 	if File_internal_arbiter_arbiterpb_arbiter_proto != nil {
 		return
 	}
+	file_internal_arbiter_arbiterpb_arbiter_proto_msgTypes[0].OneofWrappers = []any{}
+	file_internal_arbiter_arbiterpb_arbiter_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -116,12 +116,12 @@ func (l *Leader) addUpdates(node *topology.Node, s *session.Session, directive *
 		directive.Copy = state.GetCopy()
 	}
 	set := state.Mode.Sets[node.Site]
-	if report.SetVersion < set.Version {
+	if report.SetVersion < set.Version && l.switchover.MayPublishSet(node.Site) {
 		directive.Set = metadata.EncodeGuardedSet(&state.Mode, node.Site)
 	}
 	if len(set.Nodes) > 0 {
 		directive.PreparedId = uint64(l.modeMachine.GetPreparedID())
-		if otherSet := state.Mode.Sets[node.Site.GetOther()]; otherSet.Version > 0 {
+		if otherSet := state.Mode.Sets[node.Site.GetOther()]; otherSet.Version > 0 && l.switchover.MayAnnounceSet(node.Site.GetOther()) {
 			directive.OtherSiteSet = metadata.EncodeNodeSet(otherSet)
 		}
 	}

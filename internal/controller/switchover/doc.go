@@ -13,6 +13,7 @@
 //
 // Guarantees:
 //   - The primary site changes only in sync, with leases and both node sets in both sites, and no known fault of a route.
+//   - While a site can be promoted, every majority of the other one has a node that knows it (node_sets.go).
 //   - Both sites can be promoted until the new one has the majority of every shard, unless that would prevent sync.
 //
 // In steps 2 and 3, a link cut stops each shard whose majority is not in the site of the controllers' majority.

@@ -5,24 +5,28 @@ import "iter"
 // StateIDRange includes both of its ends.
 type StateIDRange struct{ First, Last StateID }
 
-// StateIDGaps are the ascending ranges that promotions of old disks have skipped. Only the fenced site of such a promotion
-// can have used those IDs. In a report, a gap is possibly missing as a whole if an ID next to it is listed.
+// StateIDGaps are the ascending ranges that promotions of old disks, or in a switchover, have skipped. Only the fenced site
+// of such a promotion can have used those IDs. In a report, a gap is possibly missing as a whole if an ID next to it is listed.
 type StateIDGaps []StateIDRange
 
 const (
-	// stateIDGapSize covers 333,333 forgotten outages. It is a multiple of 3, so a gap keeps the mode.
-	stateIDGapSize = 999_999
-	// maxStateIDGapCount lets the gaps take half of the state IDs whose first epoch is below MaxEpoch.
-	maxStateIDGapCount = 100
+	// maxStateIDGapSize covers 333,333 forgotten outages. Every size is a multiple of 3, so a gap keeps the mode.
+	maxStateIDGapSize = 999_999
+	// stateIDLimit is above the state IDs whose first epoch is below MaxEpoch.
+	stateIDLimit = 3 * StateID(MaxEpoch>>epochCounterBits)
+	// A gap takes at most 1/stateIDGapDivisor of the remaining IDs, so the gaps shrink after about 100, and never use up the IDs.
+	stateIDGapDivisor = 100
 )
 
-// SkipStateIDs returns the gaps with one that starts at first, and the ID that follows it. It does not modify g, and skips
-// nothing after maxStateIDGapCount gaps.
-func (g StateIDGaps) SkipStateIDs(first StateID) (StateIDGaps, StateID) {
-	if len(g) >= maxStateIDGapCount {
+// SkipStateIDs returns the gaps with one that starts at first, and the ID that follows it. That gap has multiple times the usual
+// size. It does not modify g.
+func (g StateIDGaps) SkipStateIDs(first StateID, multiple int) (StateIDGaps, StateID) {
+	remainingCount := stateIDLimit - min(first, stateIDLimit)
+	size := min(maxStateIDGapSize, remainingCount/stateIDGapDivisor/3*3) * StateID(multiple)
+	if size == 0 {
 		return g, first
 	}
-	return append(g[:len(g):len(g)], StateIDRange{first, first + stateIDGapSize - 1}), first + stateIDGapSize
+	return append(g[:len(g):len(g)], StateIDRange{first, first + size - 1}), first + size
 }
 
 // IterateStateIDs yields the IDs from first through last that are in no gap.

@@ -18,10 +18,13 @@ func TestIterateStateIDsOmitsGaps(t *testing.T) {
 func TestStateIDGapsKeepModeAndLeaveEpochs(t *testing.T) {
 	var gaps StateIDGaps
 	id := StateID(2)
-	for range 2 * maxStateIDGapCount {
-		gaps, id = gaps.SkipStateIDs(id + 102)
+	const promotionCount = 500
+	for range promotionCount {
+		gaps, id = gaps.SkipStateIDs(id+102, 1)
 		require.Equal(t, ModeAsync, id.GetMode())
 	}
-	require.Len(t, gaps, maxStateIDGapCount)
-	require.Less(t, id.GetFirstEpoch(), MaxEpoch/2)
+	require.Len(t, gaps, promotionCount)
+	require.EqualValues(t, maxStateIDGapSize-1, gaps[99].Last-gaps[99].First)
+	require.Greater(t, gaps[promotionCount-1].Last-gaps[promotionCount-1].First, StateID(15_000))
+	require.Less(t, (id + 1_000_000).GetFirstEpoch(), MaxEpoch)
 }

@@ -8,11 +8,14 @@ import (
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
-// AddChoices appends choices to message, and returns it.
+// AddChoices appends choices to message, and returns it. Those with a TermOffset must precede all others.
 func AddChoices(message *Choices, choices []lineage.Choice) *Choices {
 	for _, choice := range choices {
 		message.Logs = append(message.Logs, lineage.EncodeLogs(choice.Log)...)
 		message.Partners = append(message.Partners, uint64(choice.Partner))
+		if choice.TermOffset != 0 {
+			message.TermOffsets = append(message.TermOffsets, choice.TermOffset)
+		}
 		if choice.Undo.Target != 0 {
 			message.Undos = append(message.Undos, &Undo{
 				Shard: uint32(choice.Log.Shard), Epoch: uint64(choice.Undo.Target), Held: choice.Undo.IsHeld,
@@ -38,6 +41,9 @@ func DecodeChoices(message *Choices, shardCount int) ([]*lineage.Choice, error) 
 	choices := make([]*lineage.Choice, shardCount)
 	for i, log := range logs {
 		choices[log.Shard] = &lineage.Choice{Log: log, Partner: base.ReplicaID(message.Partners[i]), MinEpoch: base.Epoch(message.MinEpoch)}
+		if i < len(message.TermOffsets) {
+			choices[log.Shard].TermOffset = message.TermOffsets[i]
+		}
 		if i < len(message.Learners) {
 			choices[log.Shard].Learner = base.ReplicaID(message.Learners[i])
 		}

@@ -2561,7 +2561,9 @@ type Choices struct {
 	// Empty, or parallel to partners: a result of SecondVoters, or zero.
 	SecondVoters []uint64 `protobuf:"varint,210,rep,packed,name=second_voters,json=secondVoters,proto3" json:"second_voters,omitempty"`
 	// Empty, or parallel to partners: lineage.Choice.IsComplete.
-	Complete      []bool `protobuf:"varint,211,rep,packed,name=complete,proto3" json:"complete,omitempty"`
+	Complete []bool `protobuf:"varint,211,rep,packed,name=complete,proto3" json:"complete,omitempty"`
+	// Parallel to the first partners: lineage.Choice.TermOffset, which is zero for the others.
+	TermOffsets   []uint32 `protobuf:"varint,212,rep,packed,name=term_offsets,json=termOffsets,proto3" json:"term_offsets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2648,6 +2650,13 @@ func (x *Choices) GetSecondVoters() []uint64 {
 func (x *Choices) GetComplete() []bool {
 	if x != nil {
 		return x.Complete
+	}
+	return nil
+}
+
+func (x *Choices) GetTermOffsets() []uint32 {
+	if x != nil {
+		return x.TermOffsets
 	}
 	return nil
 }
@@ -3052,7 +3061,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x16has_toggled_range_ends\x18\x15 \x01(\bR\x13hasToggledRangeEnds\"=\n" +
 	"\x11RetainedSnapshots\x12\x14\n" +
 	"\x05first\x18\x01 \x03(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x03(\x04R\x04last\"\x94\x02\n" +
+	"\x04last\x18\x02 \x03(\x04R\x04last\"\xb8\x02\n" +
 	"\aChoices\x12\x12\n" +
 	"\x04logs\x18\x01 \x01(\fR\x04logs\x12\x1a\n" +
 	"\bpartners\x18\x02 \x03(\x06R\bpartners\x12+\n" +
@@ -3061,7 +3070,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\tmin_epoch\x18\x05 \x01(\x04R\bminEpoch\x12\x1a\n" +
 	"\blearners\x18\x06 \x03(\x04R\blearners\x12$\n" +
 	"\rsecond_voters\x18\xd2\x01 \x03(\x04R\fsecondVoters\x12\x1b\n" +
-	"\bcomplete\x18\xd3\x01 \x03(\bR\bcomplete\"\x90\x04\n" +
+	"\bcomplete\x18\xd3\x01 \x03(\bR\bcomplete\x12\"\n" +
+	"\fterm_offsets\x18\xd4\x01 \x03(\rR\vtermOffsets\"\x90\x04\n" +
 	"\x11ParticipantRecord\x12&\n" +
 	"\x05fence\x18\x01 \x01(\v2\x10.twinkv.v1.FenceR\x05fence\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x121\n" +

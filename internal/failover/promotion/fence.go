@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
-	"github.com/puvela/twinkv/internal/arbiter/arbiterpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover"
@@ -81,6 +80,9 @@ func FencePrimary(c *failover.Coordinator, options FenceOptions) (*twinkvv1.Fenc
 		return nil, err
 	}
 	if err := participants.checkPromotable(options.ConfirmDataLoss); err != nil {
+		return nil, err
+	}
+	if err := claimPromotion(c, view, secondaries); err != nil {
 		return nil, err
 	}
 	// A primary node that fails here counts as unreachable: the operator's confirmation covers it.
@@ -197,7 +199,7 @@ func fenceArbiter(c *failover.Coordinator, view *failover.ClusterView, survivors
 		return earlier
 	}
 	result := &twinkvv1.ArbiterFence{Address: guard.ArbiterAddress}
-	request := &arbiterpb.Request{ClusterId: uint64(view.ClusterID), Generation: uint32(view.Generation), Fence: true}
+	request := makeArbiterFence(view)
 	switch state, err := c.CallArbiter(guard.ArbiterAddress, request); {
 	case err != nil:
 		result.Error = err.Error()

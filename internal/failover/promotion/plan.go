@@ -31,7 +31,8 @@ func buildPlan(
 	if err != nil {
 		return nil, err
 	}
-	stateIDGaps, firstStateID := assessment.ChooseFirstStateID()
+	isOffset := needsOffset(view, survivors)
+	stateIDGaps, firstStateID := assessment.ChooseFirstStateID(isOffset)
 	next := &topology.Topology{
 		ClusterID: view.ClusterID, Generation: view.Generation + 1, Version: 1, PrimarySite: site,
 		ClusterVersion: version.Latest, StateIDGaps: stateIDGaps,
@@ -41,6 +42,9 @@ func buildPlan(
 	for shard, logs := range logsByShard {
 		if len(logs) > 0 {
 			choice := lineage.MakeChoice(logs)
+			if isOffset {
+				choice.TermOffset = switchoverTermOffset
+			}
 			next.Layouts[shard] = topology.Layout{topology.SlotLeader: choice.Log.ID.GetNode(),
 				topology.SlotPrimaryVoter: choice.Partner.GetNode()}
 			choices = append(choices, choice)

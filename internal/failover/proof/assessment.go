@@ -58,11 +58,15 @@ func (a *Assessment) ComputeVerdict(successors map[uint32][]string) *twinkvv1.Pr
 }
 
 // ChooseFirstStateID returns the skipped state IDs of the next generation, and its first one. That exceeds every ID that the
-// fenced generation can have used (I5).
-func (a *Assessment) ChooseFirstStateID() (base.StateIDGaps, base.StateID) {
+// fenced generation can have used (I5). With skipsOtherPromotion, it also exceeds those of a promotion of the fenced site,
+// which may have skipped a gap itself.
+func (a *Assessment) ChooseFirstStateID(skipsOtherPromotion bool) (base.StateIDGaps, base.StateID) {
 	firstStateID := (a.facts.highestUsed + 1).GetNextAsync()
+	if skipsOtherPromotion {
+		return a.view.StateIDGaps.SkipStateIDs(firstStateID, 2)
+	}
 	if a.facts.isHighestUsedEstimated || a.facts.isMinority { // The dead nodes may have started a generation too.
-		return a.view.StateIDGaps.SkipStateIDs(firstStateID)
+		return a.view.StateIDGaps.SkipStateIDs(firstStateID, 1)
 	}
 	return a.view.StateIDGaps, firstStateID
 }

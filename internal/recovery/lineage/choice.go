@@ -43,6 +43,8 @@ type Choice struct {
 	// has its own recovery numbers and snapshots.
 	MinRecoveryNumber uint32
 	MinEpoch          base.Epoch
+	// TermOffset is added to the forced term, to skip the versions of a promotion of the other site.
+	TermOffset uint32
 }
 
 func MakeChoice(ranked []ReplicaLog) Choice {
@@ -87,7 +89,8 @@ func ComputeFirstTerm(generation base.Generation) base.Term {
 // ComputeTerm keeps the lower 32 bits of the last term, which a restore raises to skip versions.
 func (c *Choice) ComputeTerm(generation base.Generation) base.Term {
 	last := c.Log.GetLastID().Term
-	return base.MakeRecoveryTerm(max(ComputeFirstRecoveryNumber(generation), last.GetRecoveryNumber()+1, c.MinRecoveryNumber)) + base.Term(uint32(last))
+	recoveryNumber := max(ComputeFirstRecoveryNumber(generation), last.GetRecoveryNumber()+1, c.MinRecoveryNumber)
+	return base.MakeRecoveryTerm(recoveryNumber) + base.Term(uint32(last)) + base.Term(c.TermOffset)
 }
 
 // IsVoter reports whether id is a voter of the forced configuration.

@@ -203,7 +203,8 @@ func TestKnownIssueAsyncStateOfOneNodeIsForgotten(t *testing.T) {
 		backup := followers[0].CopyDisk()
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			isWitness := slices.Contains([]*sim.Process{holder, followers[0], layout[0]}, frame.To)
-			return frame.From.Spec.Site == frame.To.Spec.Site && (frame.Header.StateID < 2 || isWitness)
+			isUninformative := frame.Header.StateID < 2 && frame.From.Spec.Role == topology.RoleStorage
+			return frame.From.Spec.Site == frame.To.Spec.Site && (isWitness || isUninformative)
 		}
 		write := c.NewPut(0, 0)
 		c.RunOperations(20*time.Second, write)

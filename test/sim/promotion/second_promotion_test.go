@@ -1,13 +1,16 @@
 package promotion
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
@@ -94,20 +97,159 @@ func TestRolledBackSiteIsPromotedInSwitchover(t *testing.T) {
 	}
 }
 
-func TestLimitSecondPromotionReusesStateIDs(t *testing.T) {
-	runStalledSwitchover(t, "false confirmation", func(t *testing.T, c *sim.Cluster) {
-		first, _ := c.Promote(c.DestroySite(simtest.East))
+func runUntilFirstExchange(c *sim.Cluster) {
+	c.WaitUntilSettled()
+	simtest.StartSwitchoverToWest(c)
+	c.WaitUntil("the first exchange", time.Minute, func() bool { return c.GetLayout(0)[0].Spec.Site == simtest.West })
+}
+
+// promoteBeforeLoss promotes the other site after the loss of firstLost, and returns the versions of a write to each shard
+// there. That site is then lost too, and firstLost returns.
+func promoteBeforeLoss(c *sim.Cluster, firstLost base.SiteID) (report *twinkvv1.PromotionReport, versions []base.Version) {
+	runUntilFirstExchange(c)
+	report, _ = c.Promote(c.DestroySite(firstLost))
+	for shard := range base.ShardID(c.Options.ShardCount) {
+		write := c.NewPut(shard, 0)
+		c.RunOperations(time.Minute, write)
+		versions = append(versions, write.Response.Result.Version)
+	}
+	c.DestroySite(firstLost.GetOther())
+	c.RunFor(5 * time.Second) // No frame of generation 2 is retransmitted after this.
+	c.RestoreSite(firstLost)
+	c.RunFor(3 * time.Second)
+	return report, versions
+}
+
+// planSecondPromotion confirms falsely that the other site was not promoted. It returns the plan that the site then accepts.
+func planSecondPromotion(c *sim.Cluster, t *testing.T, areDisksIntact bool) *failoverpb.Plan {
+	_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+	require.NoError(t, err)
+	var proposal *failoverpb.Proposal
+	_, err = promotion.PromoteSecondary(c.NewCoordinator(func(request *failoverpb.Request) bool {
+		proposal = cmp.Or(proposal, request.GetAccept())
+		return proposal != nil
+	}), promotion.PromoteOptions{ConfirmDisksIntact: areDisksIntact})
+	require.NotNil(t, proposal, "error=%v", err)
+	plan, err := proposal.UnpackPlan()
+	require.NoError(t, err)
+	return plan
+}
+
+func TestPromotionsOfBothSitesShareNoStateIDOrVersion(t *testing.T) {
+	for _, firstLost := range []base.SiteID{simtest.East, simtest.West} {
+		for _, areDisksIntact := range []bool{false, true} {
+			t.Run(fmt.Sprint(sim.SiteNames[firstLost], " is lost first, areDisksIntact=", areDisksIntact), func(t *testing.T) {
+				t.Parallel()
+				simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
+					first, versions := promoteBeforeLoss(c, firstLost)
+					second := planSecondPromotion(c, t, areDisksIntact)
+					require.Greater(t, math.Abs(float64(second.Report.StateId)-float64(first.StateId)), 900_000.0)
+					firstVersions, err := failover.ListFirstVersions(second)
+					require.NoError(t, err)
+					for shard, written := range versions {
+						require.Greater(t, math.Abs(float64(firstVersions[shard])-float64(written)), 60_000.0*base.VersionsPerTerm)
+					}
+				})
+			})
+		}
+	}
+}
+
+// East has the same disks whether or not west was promoted, and west likewise. So one of the two orders has a lower second ID.
+func TestLimitSecondPromotionLowersStateID(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
+		first, _ := promoteBeforeLoss(c, simtest.East)
+		second := planSecondPromotion(c, t, true)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, second.Report.StateId, first.StateId) })
+	})
+}
+
+func makeArbiterOptions() sim.Options {
+	options := sim.Options{Seed: 1, ShardCount: 3, Settings: topology.MakeDefaultSettings()}
+	options.Settings.ArbiterAddress = sim.ArbiterAddress
+	return options
+}
+
+func TestArbiterRefusesSecondPromotion(t *testing.T) {
+	for _, firstLost := range []base.SiteID{simtest.East, simtest.West} {
+		t.Run(fmt.Sprint(sim.SiteNames[firstLost], " is lost first"), func(t *testing.T) {
+			t.Parallel()
+			options := makeArbiterOptions()
+			simtest.RunScenario(t, options, func(c *sim.Cluster) {
+				promoteBeforeLoss(c, firstLost)
+				_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+				require.ErrorIs(t, err, promotion.ErrPromotionPossible)
+				_, err = promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
+				require.ErrorIs(t, err, promotion.ErrNotFenced)
+				c.RestoreSite(firstLost.GetOther())
+				c.RunFor(3 * time.Second)
+				c.Rejoin(firstLost)
+			})
+		})
+	}
+}
+
+// No promotion follows the first fence, but the arbiter cannot know that.
+func TestArbiterRefusesFenceOfOtherSiteUntilItIsEmptied(t *testing.T) {
+	t.Parallel()
+	options := makeArbiterOptions()
+	simtest.RunScenario(t, options, func(c *sim.Cluster) {
+		runUntilFirstExchange(c)
+		evidence := c.DestroySite(simtest.East)
+		for range 2 {
+			_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
+			require.NoError(t, err)
+		}
 		c.DestroySite(simtest.West)
 		c.RunFor(5 * time.Second)
 		c.RestoreSite(simtest.East)
-		c.RunFor(time.Second)
+		c.RunFor(3 * time.Second)
 		_, err := promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+		require.ErrorIs(t, err, promotion.ErrPromotionPossible)
+		c.Arbiter.WipeDisk()
+		c.Arbiter.Start()
+		c.Promote(simtest.NoEvidence)
+	})
+}
+
+// West would ask for no confirmation, so east must not be promotable.
+func TestPrimaryIsNotPromotableUnlessSecondaryKnows(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(2 * time.Second)
+		heal := c.DropCrossSiteFrames()
+		_, err := c.GetSiteNodes(simtest.East)[0].CallAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
 		require.NoError(t, err)
-		second, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{DryRun: true, ConfirmDisksIntact: true})
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, second.StateId, first.StateId) })
+		c.RunFor(1500 * time.Millisecond)
+		require.True(t, c.GetSummary().SwitchoverRunning)
+		c.DestroySite(simtest.West)
+		_, err = promotion.FencePrimary(c.NewCoordinator(nil), simtest.NoEvidence)
+		require.ErrorIs(t, err, failover.ErrNoMajority)
+		heal()
 		c.RestoreSite(simtest.West)
-		c.Rejoin(simtest.East)
+		c.Converge()
+	})
+}
+
+// East's nodes miss the end of a canceled switchover, and stay promotable.
+func TestFenceRequiresConfirmationWhilePrimaryKeepsItsSet(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		nodes := c.GetSiteNodes(simtest.East)
+		hasSet := func(p *sim.Process) bool { return len(p.InspectDisk().GetAgentRecord().GetSet().GetNodes()) > 0 }
+		simtest.StartSwitchoverToWest(c)
+		c.WaitUntil("east's node set", time.Minute, func() bool { return hasSet(nodes[0]) && hasSet(nodes[1]) })
+		simtest.HoldDownNodes(nodes...)
+		c.PollUntil("the cancellation", time.Minute, func() bool { return !c.GetSummary().SwitchoverRunning })
+		c.RunFor(3 * time.Second)
+		c.DestroySite(simtest.East)
+		coordinator := c.NewCoordinator(nil)
+		coordinator.ConfirmNoPromotion = ""
+		_, err := promotion.FencePrimary(coordinator, simtest.NoEvidence)
+		require.ErrorIs(t, err, promotion.ErrPromotionPossible)
 	})
 }
 
