@@ -186,7 +186,8 @@ func ListFirstVersions(plan *failoverpb.Plan) ([]base.Version, error) {
 var ErrNeverPromoted = fmt.Errorf("generation=1: %w", failoverpb.ErrNoPromotion)
 
 // ReadPlanOrMembership is ReadPlan. But the controllers have no plan of a promotion below cluster version 4. Without any copy,
-// it returns a plan that has only the membership and the generation, which suffice to apply an export.
+// it returns a plan that has only the membership and the generation, which suffice to apply an export, or to export
+// every write as unproven.
 func (c *Coordinator) ReadPlanOrMembership() (*failoverpb.Plan, error) {
 	view, err := c.ProbeCluster()
 	if err != nil {

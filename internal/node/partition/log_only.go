@@ -11,8 +11,12 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 )
 
-// A log-only replica starts an optional copy only while 1/copyFreeSpaceDivisor of the disk is free.
-const copyFreeSpaceDivisor = 3
+// A log-only replica starts an optional copy only while 1/copyFreeSpaceDivisor of the disk is free. If its log has a gap,
+// 1/gapCopyFreeSpaceDivisor suffices.
+const (
+	copyFreeSpaceDivisor    = 3
+	gapCopyFreeSpaceDivisor = 8
+)
 
 // logOnlyState is the state of a replica that joined as a log-only member. It copies the data as a damaged replica
 // does: it keeps voting, stops applying, and pulls an image that is at least as new as its applied index.
@@ -57,7 +61,7 @@ func (r *replica) needsData(self *raft.Member) bool {
 	if !self.LogOnly || r.isAssigned() && r.hasReachableLeader() {
 		return true
 	}
-	if usage := p.space.GetUsage(); !self.Voter || usage.FreeSize < usage.TotalSize/copyFreeSpaceDivisor {
+	if !self.Voter || !r.hasSpaceForCopy() {
 		return false
 	}
 	if self.Site == p.topology.PrimarySite && !r.hasIntactMember(self.Site, r.IsReachable) {
@@ -69,6 +73,13 @@ func (r *replica) needsData(self *raft.Member) bool {
 	}
 	// The controller replaces a missing node. A missing site has no replacement, and leaves only two copies.
 	return !r.hasReachableVoter(r.group.GetConfig(), self.Site.GetOther())
+}
+
+// hasSpaceForCopy keeps a reserve above space.LevelLow after a gap, because that level frees the logs of other third voters.
+func (r *replica) hasSpaceForCopy() bool {
+	usage := r.partition.space.GetUsage()
+	return usage.FreeSize >= usage.TotalSize/copyFreeSpaceDivisor ||
+		usage.FreeSize >= usage.TotalSize/gapCopyFreeSpaceDivisor && usage.GetSurplusSize() >= usage.ReserveSize && r.group.LacksOutageEntries()
 }
 
 // advanceCopies runs at every tick. A replica without a source applies again, so that its log stays bounded.

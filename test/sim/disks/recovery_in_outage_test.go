@@ -102,6 +102,12 @@ func TestRecoveryKeepsOutageWritesAfterLogGap(t *testing.T) {
 	for name, causeGap := range map[string]func(*sim.Cluster, *sim.Process){
 		"replaced third voter": replaceThirdVoter,
 		"archive limit":        func(c *sim.Cluster, _ *sim.Process) { simtest.RunPuts(c, 3000) },
+		"replaced third voter, a quarter of the disk is free": func(c *sim.Cluster, third *sim.Process) {
+			for _, p := range c.GetNodes() {
+				p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 4<<30, 1<<30
+			}
+			replaceThirdVoter(c, third)
+		},
 		"replaced third voter, restart before the copy": restartBeforeCopy(replaceThirdVoter),
 		"archive limit, restart before the copy":        restartBeforeCopy(func(c *sim.Cluster, _ *sim.Process) { simtest.RunPuts(c, 3000) }),
 	} {

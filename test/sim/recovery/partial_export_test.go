@@ -38,7 +38,7 @@ func (s *scenario) exportWithoutCurrentReplica() {
 	o, layout := s.startOutage(), s.GetLayout(0)
 	o.lostDisk, o.primarySite = layout[topology.SlotSecondaryVoter], o.primarySite.GetOther()
 	for _, p := range s.GetNodes() { // With less than a third of its disk free, a third voter copies no data.
-		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 4<<30, 1<<30
+		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 10<<30, 1<<30
 	}
 	o.blockNodes(layout[topology.SlotLearner:], s.GetNodes())
 	s.RunFor(500 * time.Millisecond)

@@ -53,9 +53,9 @@ func WaitForConfigChanges(c *sim.Cluster, count int) {
 	}
 }
 
-// PreventOptionalCopies leaves a quarter of each disk free, so that third voters stay log-only.
+// PreventOptionalCopies leaves a tenth of each disk free, so that third voters stay log-only.
 func PreventOptionalCopies(c *sim.Cluster) {
 	for _, p := range c.GetNodes() {
-		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 4<<30, 1<<30
+		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 10<<30, 1<<30
 	}
 }
