@@ -110,7 +110,7 @@ func explainRecoveryError(err error) error {
 		return cmdutil.AttachExitCode(cmdutil.ExitUnreachable, err)
 	case errors.Is(err, failover.ErrPlanNotStored):
 		return fmt.Errorf("%w\nStart a node that took part in the promotion, on its disk of that time. If all those disks are replaced, "+
-			"nothing shows which writes it dropped; 'twinkv inspect' reads the keys of the old disks", err)
+			"nothing shows which writes it dropped; 'twinkv dr reconcile --allow-missing-plan' then exports all writes of the old disks as unproven", err)
 	case errors.Is(err, promotion.ErrNotFenced):
 		return fmt.Errorf("%w\nRun 'twinkv dr fence' first", err)
 	case errors.Is(err, promotion.ErrNodesMissing):

@@ -22,6 +22,9 @@ import (
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
 
+var errExportWithoutPlan = errors.New("without the promotion's plan every write is unproven, and most of them were retained; " +
+	"'twinkv dr reconcile apply' lists them as conflicts, so compare each with the cluster before you resolve it with --apply")
+
 func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reconcile DIRECTORY...",
@@ -35,12 +38,17 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 	flags := addCoordinatorFlags(command, globals)
 	var recipients agefile.Recipients
 	cmdutil.AddEncryptFlag(command, &recipients)
+	allowsMissingPlan := command.Flags().Bool("allow-missing-plan", false, "if no copy of the promotion's plan is left, export all writes of the old disks as unproven")
 	command.RunE = func(command *cobra.Command, directories []string) error {
 		sources, err := globals.Environment.FindSources(directories)
 		if err != nil {
 			return cmdutil.AttachExitCode(cmdutil.ExitUsage, err)
 		}
-		coordinator, plan, err := flags.readPlan(command)
+		readPlan := flags.readPlan
+		if *allowsMissingPlan {
+			readPlan = flags.readPlanOrMembership
+		}
+		coordinator, plan, err := readPlan(command)
 		if err != nil {
 			return err
 		}
@@ -62,6 +70,10 @@ func newReconcileCommand(globals *cmdutil.Globals) *cobra.Command {
 		}
 		if err := cmp.Or(output.Flush(), file.Close(), syncExport(command, summary)); err != nil {
 			return fmt.Errorf("store the export; no disk counts as exported: %w", err)
+		}
+		if plan.Choices == nil { // The cluster has no report to amend, and no store counts as exported.
+			summary.UnavailableShards = nil
+			return errors.Join(reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1), errExportWithoutPlan)
 		}
 		exportError := reportExport(command.ErrOrStderr(), summary, plan.Report.Generation-1)
 		recorded, err := reconcile.RecordExport(coordinator, plan, summary)

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/ops/exportfile"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -317,7 +319,7 @@ func TestExportAfterPromotedDisksAreReplaced(t *testing.T) {
 }
 
 // The controllers of cluster version 3 stored no plan. Here they never receive it.
-func TestLimitExportNeedsPlanOfReplacedDisks(t *testing.T) {
+func TestExportWithoutPlanIsUnproven(t *testing.T) {
 	simtest.RunReconcileTest(t, sim.Options{NodeCount: 2}, func(s *simtest.ReconciledShard) {
 		zstdMagic := []byte{0x28, 0xb5, 0x2f, 0xfd}
 		s.Network.Filter = func(frame *sim.Frame) bool {
@@ -329,6 +331,26 @@ func TestLimitExportNeedsPlanOfReplacedDisks(t *testing.T) {
 		s.RunFor(time.Minute)
 		_, err := s.NewCoordinator(nil).ReadPlan() // This is the first step of `dr reconcile`.
 		require.ErrorIs(t, err, failover.ErrPlanNotStored)
+
+		plan, err := s.NewCoordinator(nil).ReadPlanOrMembership()
+		require.NoError(t, err)
+		var file bytes.Buffer
+		writer := exportfile.NewWriter(&file, exportfile.MakeOrigin(plan))
+		summary, err := reconcile.ExportWrites(plan, s.ListFormerStores(), s.NewReapplier(plan), writer.WriteDropped)
+		require.NoError(t, cmp.Or(err, writer.Flush()))
+		require.Empty(t, summary.ExportedStores)
+		retained := s.ReadContents()
+		require.NotEqual(t, s.GetLastState(), retained)
+		require.Equal(t, []reconcile.Reason{reconcile.ReasonUnproven}, slices.Compact(s.ApplyExport(file.Bytes())))
+		require.Equal(t, retained, s.ReadContents())
+
+		list, err := reconcile.OpenWorkList(s.NewCoordinator(nil), plan, s.WaitForLeaders)
+		require.NoError(t, err)
+		items, err := list.ListItems(func(*reconcile.WorkItem) bool { return true })
+		require.NoError(t, err)
+		_, err = list.Resolve(items, command.ReapplyForce, command.Resolution{Actor: "test", Reason: "checked"})
+		require.NoError(t, err)
+		require.Equal(t, []string{"30", "5"}, []string{readValue(s, "balance0"), readValue(s, "retried0")})
 	})
 }
 

@@ -37,7 +37,7 @@ func (s *scenario) exportWithoutCurrentReplica() {
 	s.waitForMoves()
 	o, layout := s.startOutage(), s.GetLayout(0)
 	o.lostDisk, o.primarySite = layout[topology.SlotSecondaryVoter], o.primarySite.GetOther()
-	for _, p := range s.GetNodes() { // With less than a third of its disk free, a third voter copies no data.
+	for _, p := range s.GetNodes() { // With less than an eighth of its disk free, a third voter copies no data.
 		p.DiskUsage.TotalSize, p.DiskUsage.FreeSize = 10<<30, 1<<30
 	}
 	o.blockNodes(layout[topology.SlotLearner:], s.GetNodes())
