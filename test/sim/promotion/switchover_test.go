@@ -1,6 +1,7 @@
 package promotion
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -230,17 +231,20 @@ func TestConsistentPromotionDuringSwitchoverKeepsBothSitesWrite(t *testing.T) {
 	})
 }
 
-// omitSetsFromWest makes west's controllers send no other_site_set, as in cluster version 3.
+// omitSetsFromWest makes west's controllers send no other_site_set and wait for none, as in cluster version 3.
 func omitSetsFromWest(t *testing.T, c *sim.Cluster) {
 	c.WaitUntilSettled()
 	c.Network.Filter = func(frame *sim.Frame) bool {
-		if frame.Header.Kind != wire.KindControl || frame.From.Spec.Site != simtest.West {
+		if frame.Header.Kind != wire.KindControl {
 			return true
 		}
 		var envelope controlpb.Envelope
 		require.NoError(t, proto.Unmarshal(frame.Payload, &envelope))
-		if envelope.Directive != nil {
+		if envelope.Directive != nil && frame.From.Spec.Site == simtest.West {
 			envelope.Directive.OtherSiteSet = nil
+		}
+		if envelope.Report != nil && frame.To.Spec.Site == simtest.West {
+			envelope.Report.OtherSetVersion = math.MaxUint64
 		}
 		frame.Data = wire.EncodeFrame(&frame.Header, controlpb.Marshal(&envelope))
 		return true
