@@ -18,7 +18,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
-	"github.com/puvela/twinkv/internal/core/version"
 )
 
 // stepTimeout is how long a step may last without progress. It is below the timeout of `dr switchover`, and repairs
@@ -156,16 +155,14 @@ func (d *Driver) decidePreparation() *controlpb.Change {
 }
 
 // areBothSitesPrepared reports whether a promotion of either site, which reads a majority of its node set, would find
-// both sets and a lease. Without a lease it could not prove that the mode stayed sync. Without the other site's set, its
-// fence would not require the confirmation that the other site was not promoted.
+// that set and a lease. Without a lease it could not prove that the mode stayed sync. By MayPublishSet, it would then find
+// the other site's set too.
 func (d *Driver) areBothSitesPrepared() bool {
-	isOtherSetReported := d.State.Topology.ClusterVersion >= version.V5
 	for site, targetNodes := range d.Host.ListTargetSets() {
-		set, otherSet := d.State.Mode.Sets[site], d.State.Mode.Sets[base.SiteID(site).GetOther()]
+		set := d.State.Mode.Sets[site]
 		isPrepared := func(id base.NodeID) bool {
 			s := d.Sessions.Get(id)
-			return s.IsAdmitted && s.Report.HasLease && s.Report.SetVersion >= set.Version &&
-				(!isOtherSetReported || s.Report.OtherSetVersion >= otherSet.Version)
+			return s.IsAdmitted && s.Report.HasLease && s.Report.SetVersion >= set.Version
 		}
 		if !slices.Equal(set.Nodes, targetNodes) || !set.IntersectsEveryMajority(isPrepared) {
 			return false

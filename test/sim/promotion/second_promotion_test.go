@@ -243,6 +243,7 @@ func TestFenceRequiresConfirmationWhilePrimaryKeepsItsSet(t *testing.T) {
 		simtest.StartSwitchoverToWest(c)
 		c.WaitUntil("east's node set", time.Minute, func() bool { return hasSet(nodes[0]) && hasSet(nodes[1]) })
 		simtest.HoldDownNodes(nodes...)
+		c.PollUntil("the switchover in the status", time.Minute, func() bool { return c.GetSummary().SwitchoverRunning })
 		c.PollUntil("the cancellation", time.Minute, func() bool { return !c.GetSummary().SwitchoverRunning })
 		c.RunFor(3 * time.Second)
 		c.DestroySite(simtest.East)
