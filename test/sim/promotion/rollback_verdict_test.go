@@ -222,6 +222,20 @@ func TestKnownIssueAsyncStateOfOneNodeIsForgotten(t *testing.T) {
 	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 }
 
+// A wait for the single witness of the schedule above would stop the whole cluster here.
+func TestSiteRestartsWithoutOneControllerAndOneNode(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		lost := []*sim.Process{c.GetControllerLeader(), c.GetLayout(0)[0]}
+		simtest.CutPowerOfAll(c.GetSite(simtest.East))
+		simtest.HoldDownNodes(lost...)
+		c.RunFor(2 * sim.MaxRetransmissionTime)
+		sim.MakeGroupStart(slices.DeleteFunc(c.GetSite(simtest.East), func(p *sim.Process) bool { return slices.Contains(lost, p) }))()
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+	})
+}
+
 // loseShardBesideUncheckedControllers has two restarted controllers elect a leader without the third, and then stops both primary replicas.
 func loseShardBesideUncheckedControllers(c *sim.Cluster) {
 	c.WaitUntilSettled()
