@@ -19,9 +19,16 @@ Frames identify a promotion only by its generation.
 
 **Cost.** One more confirmation in a disaster during a switchover, and 9 bytes in each control message after a promotion. Earlier binaries ignore the new fields, and have no such protection.
 
-**Open.** After a false confirmation, state IDs and versions are reused. Disjoint generations would prevent the reuse of versions, but plans, exports and the quarantine all derive
-the previous generation by subtracting one. A site that is cut off in step 1 of a switchover may not know of it, and asks for no confirmation. Only a controller detects the
-conflict, and a node that joined after the promotion does not fence itself.
+**Second fix.**
+
+- The arbiter stores the site of a generation's first fence. In a switchover, `dr fence` goes there before it fences a node, and refuses if the arbiter has the other site or a later generation.
+- A site that was cut off in step 1 did not know that the other had become promotable, and asked for no confirmation. The primary site's nodes now get their node set only after half of the other site has stored that it exists.
+  That site learns of its end only after half of the primary site's nodes have dropped it. Step 1 takes up to one report interval longer.
+- The second site of the cluster file skips two [gaps of state IDs](old-disks-reuse-state-ids.md), because the first may skip one, and 65,536 terms. That is the second attempt below, with the versions:
+  a lower ID is wrong too, but it names no other write, and no condition on a version holds by mistake.
+
+**Open.** After a false confirmation without an arbiter, the first promotion's writes are absent, and one order has lower IDs; see [Limits](../design/limits.md#arguments). A shard that resumes later, through `dr readmit` or `dr import`, skips no terms.
+Both promotions have the same generation, and so the same recovery token. Only a controller detects the conflict, and a node that joined after the promotion does not fence itself.
 
 **First attempt.** One site was made to skip 99 more states in a switchover. In one order of the failures the two promotions then started with states 5 and 104, and in the other with 104 and 5.
 The second site chose the same ID whether or not the first had been promoted, because its disks are the same. So any rule without a clock gives a lower ID in one of the orders, which the
@@ -33,4 +40,5 @@ misses a site that has not learned of the switchover. IDs from the wall clock wo
 A slower rate lets the first generation overtake the clock. The change was withdrawn.
 
 **Tests.** `TestObservedGenerationRefusesRecoveryAfterRestart`, `TestFenceInSwitchoverRequiresNoPromotionConfirmation`, `TestLaterPromotionToSameGenerationFencesEarlierOne`
-and `TestLimitSecondPromotionReusesStateIDs`.
+and, for the second fix, `TestArbiterRefusesSecondPromotion`, `TestPrimaryIsNotPromotableUnlessSecondaryKnows`, `TestFenceRequiresConfirmationWhilePrimaryKeepsItsSet` and
+`TestPromotionsOfBothSitesShareNoStateIDOrVersion`. `TestLimitSecondPromotionLowersStateID` shows the limit.

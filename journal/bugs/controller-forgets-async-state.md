@@ -1,4 +1,4 @@
-# A rolled-back controller forgets an async state (the verdict is fixed)
+# A rolled-back controller forgets an async state (open for a single witness)
 
 **Found by** a model-run independent test of the journal's assumptions, as a suspicion. A simulation confirmed it.
 
@@ -13,11 +13,17 @@ both sites has no write in one site only. The verdict thus names the forgotten s
 **Cost.** One protocol field. If one controller is down, another has restarted since, and a shard is unavailable, a stop time no longer proves `no-data-loss`. An earlier binary sends no such field.
 Granting those leases would restore the false verdict. The leader still counts a withheld lease, so a link outage of 2 s starts no async state (`TestShortCutWithoutLeasesStaysInSync`).
 
-**What stays.** The controllers still announce state 1. No running process has seen state 2, and the survivors have the same disks as after the same failures without any rollback, so
-they must act alike in both cases. To wait for the dead machines stops every shard after a power loss from which one controller and two nodes do not return, and `dr recover`, which would end it, needs
-the controllers (`TestRecoveryNeedsControllersWithoutWitnesses`). To start async at once would leave sync in every staggered power-up.
+**Second fix.** The survivors have the same disks as after the same failures without any rollback, so they must act alike in both cases. With such an unchecked disk, they now elect no leader while both
+primary replicas of some shard are silent. A controller or a node on an empty disk is no witness. The wait ends when one of the three machines returns, or with `dr recover-controllers`, which did not exist at the first attempt.
+Its group shows state 2 at once and passes through it, so that state continues instead of starting twice. No wait is needed in async.
 
-**Attempts.** Both rules were built, run and withdrawn.
+It costs the controllers after four faults: one is down, another has restarted since, and a shard has lost both primary replicas. The other shards then have no mode switch, and after a reboot no admission, until that command.
+The command needs half of the primary nodes, or one of them and most secondary ones.
+
+**Open.** One node suffices to acknowledge a write in state 2, if its follower stored the entry before the switch and heard nothing of the switch until that node died. That write survives, but its ID is used again.
+A leader and its third voter can hide a state likewise. [Limits](../design/limits.md#attempts-that-failed) has the attempt to wait for every primary replica.
+
+**Earlier attempts.** Both rules were built, run and withdrawn.
 
 | Rule | Result |
 |---|---|
@@ -26,4 +32,4 @@ the controllers (`TestRecoveryNeedsControllersWithoutWitnesses`). To start async
 
 A jump to an unused range of IDs is no better. A new sync ID would claim that the forgotten writes are in both sites (I7), and a new async ID is the second rule, which the manual policy forbids.
 
-**Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestLimitRolledBackControllerForgetsAsyncState`.
+**Tests.** `TestControllersWithoutWitnessesProveNoSync`, `TestLeasesResumeWithoutAbsentController` and `TestRolledBackControllerWaitsForWitness`. `TestKnownIssueAsyncStateOfOneNodeIsForgotten` shows the open case.

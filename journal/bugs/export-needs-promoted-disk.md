@@ -8,6 +8,7 @@
   and records an export or an amendment there.
 - **Elsewhere.** `dr report`, `apply`, `dr resume-writes`, a salvage's skipped removal and the amendment of `dr recover` and `dr import` use the same path. Nodes never passed skipped removals to the controllers, and now do.
   Without a promoted disk, `dr recover` and `dr import` still ask that a silent fenced site is named as dead.
-- **A [limit](../design/limits.md) remains** if all those disks were replaced under cluster version 3, whose controllers store no plan. The error names the remaining options.
-- **Tests.** `TestExportAfterPromotedDisksAreReplaced`, `TestLimitExportNeedsPlanOfReplacedDisks`.
+- **Without any plan.** The controllers of cluster version 3 stored none, so no exact export exists if all those disks were replaced then. `--allow-missing-plan` exports every write as `unproven`, as for an unavailable shard.
+  It is not the default, because the promoted nodes may only be down, and the conflicts are as many as the old disks have writes or keys.
+- **Tests.** `TestExportAfterPromotedDisksAreReplaced`, `TestExportWithoutPlanIsUnproven`, `TestExportCommandAllowsMissingPlan`.
 - **Cost.** The controllers' snapshot grows by the plan, and each promoted node sends it after the promotion and after each restart. Without a promoted disk, `apply --dry-run` needs a controller leader.

@@ -13,13 +13,13 @@ the promoted site was lost between the rejoin and sync, the report for 4 shards 
 **Fix.** After the 99 states, the promotion skips 999,999 more, and records that gap in the topology and in its report. Verdicts, amendments and consistent promotions omit the gaps from
 their lists, and [name them as ranges](later-report-omits-skipped-state-ids.md).
 
-**Why not a larger gap.** An epoch has 26 bits for the number of async states, so there are about 200 million state IDs. A cluster gets 100 gaps, which take half of them. A gap is
-too small only after 333,333 forgotten outages, or 38 days with one every 10 s.
+**Why not a larger gap.** An epoch has 26 bits for the number of async states, so there are about 200 million state IDs. The first 100 gaps take half of them. Such a gap is
+too small only after 333,333 forgotten outages, or 38 days with one every 10 s. Later promotions used to skip no gap. Each now skips 1% of the remaining IDs, which is still over 15,000 in the 500th.
 
 **Open below cluster version 4.** An earlier binary would drop the gap from the topology, and its next promotion would build the oversized plan of the first attempt. So disks of an earlier
 version skip only the 99 states.
 
-**Elsewhere.** A [second promotion from one generation](both-sites-promoted-to-one-generation.md) also reuses state IDs, and a gap does not fix that.
+**Elsewhere.** A [second promotion from one generation](both-sites-promoted-to-one-generation.md) uses a gap too.
 
 **Tests.** sim: `TestPromotionOfOldDisksReusesNoStateID`, `TestLaterReportOmitsSkippedStateIDs`, `TestKnownIssueVersion3OldDisksReuseStateIDs`; base: `TestIterateStateIDsOmitsGaps`,
 `TestStateIDGapsKeepModeAndLeaveEpochs`.

@@ -14,6 +14,8 @@ a site of two nodes. With one node of three dead during an outage, the restart o
 `dr recover` failed on real processes because its only survivor was not admitted, and [a confirmation outlived its use](confirmation-covers-later-stop.md).
 An independent review advised keeping the rule, before that failure of `dr recover` was known.
 
+A [second attempt](../design/limits.md#attempts-that-failed) with a majority of the nodes failed likewise.
+
 **Why it stays open.** The primary site receives the same messages whether or not a promotion took place, so any rule that refuses this restart refuses the ordinary one too. Nor would it suffice:
 a site that is paused and resumed, or only unreachable, has no restart at all. Stopping a running site needs a lease from outside it, and async mode exists to run without one.
 Under the manual policy, or with a fenced arbiter, a site that was in sync acknowledges no write in any of these cases.
