@@ -23,7 +23,7 @@ Frames identify a promotion only by its generation.
 
 - The arbiter stores the site of a generation's first fence. In a switchover, `dr fence` goes there before it fences a node, and refuses if the arbiter has the other site or a later generation.
 - A site that was cut off in step 1 did not know that the other had become promotable, and asked for no confirmation. The primary site's nodes now get their node set only after half of the other site has stored that it exists.
-  That site learns of its end only after half of the primary site's nodes have dropped it. Step 1 takes up to one report interval longer.
+  That site learns of its end only after half of the primary site's nodes have dropped it. Step 1 takes one more exchange with the nodes.
 - The second site of the cluster file skips two [gaps of state IDs](old-disks-reuse-state-ids.md), because the first may skip one, and 65,536 terms. That is the second attempt below, with the versions:
   a lower ID is wrong too, but it names no other write, and no condition on a version holds by mistake.
 

@@ -54,4 +54,4 @@ Nodes expose rolled-back controllers by the state ID and the topology version, n
 | Test | Two histories that look the same |
 |---|---|
 | `TestLimitOneRunningNodeReadmitsOldPrimary` | Behind a cut link, two nodes restart, with or without a promotion. Peers of both sites would refuse both, and so every restart during an outage |
-| `TestLimitRolledBackControllerForgetsAsyncState` | All witnesses of the async state are down, or it never started. `TestShortCutWithoutLeasesStaysInSync` requires sync in the second |
+| `TestKnownIssueAsyncStateOfOneNodeIsForgotten` | All witnesses of the async state are down, or it never started. `TestSiteRestartsWithoutOneControllerAndOneNode` requires service in the second |

@@ -21,6 +21,8 @@ type publication struct {
 	topologyVersion, settingsVersion uint64
 	copyVersion                      uint64
 	setVersions                      [base.SiteCount]uint64
+	// isPrimarySetWithheld is set while the primary site's node set waits for the other site.
+	isPrimarySetWithheld bool
 }
 
 // propagation measures how long the active state takes to become durable on every reachable node.
@@ -40,7 +42,8 @@ func (l *Leader) publishChanges() {
 		activeID:  state.Mode.ActiveID, preparedID: l.modeMachine.GetPreparedID(),
 		proposedSyncID: state.Mode.ProposedSyncID, barrierPhase: l.modeMachine.GetBarrierPhase(&state.Mode),
 		topologyVersion: state.Topology.Version, settingsVersion: state.Stored.SettingsVersion, copyVersion: state.Stored.CopyVersion,
-		setVersions: [...]uint64{state.Mode.Sets[0].Version, state.Mode.Sets[1].Version},
+		setVersions:          [...]uint64{state.Mode.Sets[0].Version, state.Mode.Sets[1].Version},
+		isPrimarySetWithheld: !l.switchover.MayPublishSet(state.Topology.PrimarySite),
 	}
 	if current.promotion != l.published.promotion {
 		l.summary = nil

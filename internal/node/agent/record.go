@@ -213,6 +213,7 @@ func (a *Agent) saveRecord(next *controlpb.AgentRecord) {
 	a.record = next
 	a.host.SaveRecord(modeRecordKey, controlpb.Marshal(next), func() {
 		if next.PreparedId != a.durableRecord.PreparedId || next.Set.GetVersion() != a.durableRecord.Set.GetVersion() ||
+			next.OtherSiteSet.GetVersion() != a.durableRecord.OtherSiteSet.GetVersion() ||
 			next.ConsentedSyncId != a.durableRecord.ConsentedSyncId {
 			a.ReportNow()
 		}
