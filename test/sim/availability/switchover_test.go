@@ -70,7 +70,7 @@ func TestSwitchoverWithoutMajorityInNewSitePermitsPromotion(t *testing.T) {
 // The node returns while the controllers notice the loss of east. The earlier stall must not end the switchover then.
 func TestStalledSwitchoverOutlastsLossOfOldSite(t *testing.T) {
 	t.Parallel()
-	for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
+	for delay := time.Duration(0); delay < time.Second; delay += 50 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {
 			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
 				c.WaitUntilSettled()
