@@ -129,8 +129,11 @@ func TestPromotionInMissedSwitchoverAcceptsTrueStopTime(t *testing.T) {
 		c.RunFor(8 * time.Second)
 		_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
 		require.NoError(t, err)
+		// After a directive, a node would report to the leader alone.
+		c.Network.Filter = func(frame *sim.Frame) bool { return decodeDirective(frame) == nil }
+		c.RunFor(500 * time.Millisecond)
 		c.Network.Filter = nil
-		c.RunFor(2 * time.Second)
+		c.RunFor(1500 * time.Millisecond)
 		require.EqualValues(t, 2, c.GetSiteNodes(simtest.West)[0].GetNode().GetAgent().GetControllerEvidence().StateID)
 		report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
 		require.NoError(t, err)
