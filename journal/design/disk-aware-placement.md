@@ -35,4 +35,4 @@ withdraw, and return with the next directives.
 The first version refused puts while a shard still needed the node. The table of fault pairs showed that for a node failure or a link cut within a second of the full disk. The
 second reserve only exists for deletes, which a node that will be replaced does not need, so it now accepts puts down to the first.
 
-A site of two nodes still refuses puts, [unless other files have filled the disk](../bugs/one-full-disk-refuses-puts.md). Its node cannot be replaced, and the `TestExhaustedDisk` simulations require that it catches up through deletes.
+A site of two nodes still refuses puts. Its node cannot be replaced, and the `TestExhaustedDisk` simulations require that it catches up through deletes.

@@ -1045,9 +1045,7 @@ type DiskSpace struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	StoredBytes int64                  `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The free space above the level disk-low, or a negative shortage.
-	SpareBytes int64 `protobuf:"varint,2,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
-	// What all files of the file system occupy, or zero from a binary before cluster version 6.
-	UsedBytes     int64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	SpareBytes    int64 `protobuf:"varint,2,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,13 +1090,6 @@ func (x *DiskSpace) GetStoredBytes() int64 {
 func (x *DiskSpace) GetSpareBytes() int64 {
 	if x != nil {
 		return x.SpareBytes
-	}
-	return 0
-}
-
-func (x *DiskSpace) GetUsedBytes() int64 {
-	if x != nil {
-		return x.UsedBytes
 	}
 	return 0
 }
@@ -3328,13 +3319,11 @@ const file_internal_controller_controlpb_control_proto_rawDesc = "" +
 	"\x19snapshot_topology_version\x18w \x01(\x04R\x17snapshotTopologyVersion\x12.\n" +
 	"\x04disk\x18\xf0\x01 \x01(\v2\x19.twinkv.control.DiskSpaceR\x04disk\x12\x1d\n" +
 	"\twithdrawn\x18\xf1\x01 \x01(\bR\twithdrawn\x12\x1b\n" +
-	"\bstopping\x18\xfa\x01 \x01(\bR\bstopping\"n\n" +
+	"\bstopping\x18\xfa\x01 \x01(\bR\bstopping\"O\n" +
 	"\tDiskSpace\x12!\n" +
 	"\fstored_bytes\x18\x01 \x01(\x03R\vstoredBytes\x12\x1f\n" +
 	"\vspare_bytes\x18\x02 \x01(\x03R\n" +
-	"spareBytes\x12\x1d\n" +
-	"\n" +
-	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\"I\n" +
+	"spareBytes\"I\n" +
 	"\rLatencyBucket\x12\"\n" +
 	"\fmicroseconds\x18\x01 \x01(\x03R\fmicroseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\"c\n" +

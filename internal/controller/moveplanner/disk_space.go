@@ -26,7 +26,6 @@ func setDiskSpace(node *placement.Node, load *controlpb.Load, replicaSize int64,
 	if reported := load.GetDisk(); reported != nil {
 		disk := placement.Disk{ReplicaCount: node.CurrentCount, StoredSize: reported.StoredBytes, SpareSize: reported.SpareBytes}
 		node.HasReplicaLimit, node.ReplicaLimit = true, disk.ComputeReplicaLimit(replicaSize, shardCount)
-		node.IsDiskLow, node.HasMostlyOtherFiles = reported.SpareBytes < 0, reported.UsedBytes > 2*reported.StoredBytes
 	}
 	node.IsWithdrawn = load.GetWithdrawn()
 }

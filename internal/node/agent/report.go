@@ -113,7 +113,7 @@ func (a *Agent) summarizeLoad(now env.Instant, shards *ShardReport) *controlpb.L
 	}
 	load.Withdrawn, load.Stopping = a.IsWithdrawn(shards.Disk.Level), a.isStopping
 	if shards.Disk.TotalSize > 0 {
-		load.Disk = &controlpb.DiskSpace{StoredBytes: shards.StoredSize, SpareBytes: shards.Disk.GetSurplusSize(), UsedBytes: shards.Disk.UsedSize}
+		load.Disk = &controlpb.DiskSpace{StoredBytes: shards.StoredSize, SpareBytes: shards.Disk.GetSurplusSize()}
 	}
 	for _, shard := range shards.Lagging[:min(len(shards.Lagging), MaxLaggingCount)] {
 		load.Lagging = append(load.Lagging,

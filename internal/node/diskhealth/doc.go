@@ -8,8 +8,8 @@
 //   - Below 2.5 reserves, the alarm is disk-low. The node fills no empty replica, and raises catch-up-blocked if it has
 //     one. Its backup reads, snapshot transfers and verifications end if they retain over a quarter of a reserve of
 //     replaced data. A backup or transfer then tries again, also on other replicas.
-//   - Below 2 reserves, the alarm is disk-full. The node withdraws if its site can do without it. Otherwise every shard
-//     with a replica on it refuses puts with disk_full and not-applied, while gets, scans and deletes continue.
+//   - Below 2 reserves, the alarm is disk-full. The node withdraws if its site can replace it. Otherwise every shard with a
+//     replica on it refuses puts with disk_full and not-applied, while gets, scans and deletes continue.
 //   - Below 1 reserve, the alarm is disk-full. The node's catch-up and repairs are limited. Shards whose replica is behind
 //     accept puts without it.
 //
@@ -17,8 +17,7 @@
 // replicas are rebuilt elsewhere after repair_after. It receives no deletes, so free its disk in another way, or replace
 // it. It does not withdraw in two cases:
 //
-//   - Fewer than two other nodes of its site have space, or they cannot hold all its replicas. Puts are then refused,
-//     unless its store is under half of the used space and the others are up and not low. Deletes are then not the remedy.
+//   - Fewer than two other nodes of its site have space, or they cannot hold all its replicas. Puts are then refused.
 //   - A shard needs it: the other primary replica is down, or the shard was unavailable without it for 1.5 s within the
 //     last 15 s. It then stays at disk-low, and accepts puts down to one reserve.
 //

@@ -26,8 +26,6 @@ type Node struct {
 	IsSlow bool
 	// IsWithdrawn is set if it acts as a failed node because its disk is full.
 	IsWithdrawn bool
-	// IsDiskLow covers the levels from disk-low on. HasMostlyOtherFiles is set if its store is under half of the used space.
-	IsDiskLow, HasMostlyOtherFiles bool
 	// IsLeaving is set if the node must hold no replica: it is draining, removed, retired or down for too long.
 	IsLeaving bool
 	// IsRetired is set if its shards were recovered by force, so that they can change without a majority.

@@ -13,7 +13,7 @@ type FullDiskAction uint8
 const (
 	// FullDiskRefuse refuses the puts of its shards, and keeps the rest of the disk for deletes.
 	FullDiskRefuse FullDiskAction = iota + 1
-	// FullDiskAccept uses half of that rest for puts. The node could withdraw, but its shards still need it.
+	// FullDiskAccept uses half of that rest for puts. The node can be replaced, but its shards still need it.
 	FullDiskAccept
 	// FullDiskWithdraw acts as a failed node.
 	FullDiskWithdraw
@@ -21,8 +21,7 @@ const (
 
 // WithdrawalPolicy decides which nodes act as failed while their disks are full, so that their shards accept puts.
 //
-// Such a node also misses the deletes that could free its disk, so the others of its site must have the space to replace it, or
-// other files must have filled that disk.
+// Such a node also misses the deletes that could free its disk, so the others of its site must have the space to replace it.
 // A node returns if a shard is unavailable without it, since a full member can still vote. The decision precedes
 // the fault, so that no put is refused meanwhile.
 type WithdrawalPolicy struct {
@@ -60,7 +59,7 @@ func (w *WithdrawalPolicy) Update(now env.Instant, layouts []topology.Layout, no
 			state.retryAt = now.Add(timing.WithdrawalRetryInterval)
 		}
 		switch {
-		case !canReplace(&node, nodes, duties) && !canContinueWithout(&node, nodes):
+		case !canReplace(&node, nodes, duties):
 			state.action = FullDiskRefuse
 		case now < state.retryAt || !node.IsWithdrawn && duty.hasDownMate:
 			state.action = FullDiskAccept
@@ -95,23 +94,6 @@ func listDuties(layouts []topology.Layout, nodes []Node, isServed func(base.Shar
 		}
 	}
 	return duties
-}
-
-// canContinueWithout reports whether node needs no deletes to free its disk, and is the only one of its site without space.
-// Its withdrawal then equals a stop. One that has withdrawn does not return for an outage of the link.
-func canContinueWithout(node *Node, nodes []Node) bool {
-	peerCount := 0
-	for index := range nodes {
-		other := &nodes[index]
-		if other.Site != node.Site || other.ID == node.ID || other.IsLeaving {
-			continue
-		}
-		if other.IsDiskLow || other.IsWithdrawn || !other.IsUp && !node.IsWithdrawn {
-			return false
-		}
-		peerCount++
-	}
-	return node.HasMostlyOtherFiles && peerCount > 0
 }
 
 // canReplace reports whether the other nodes of its site have the space for the replicas of node.

@@ -126,8 +126,7 @@ func TestTransferFinishesAfterItsImageIsRevoked(t *testing.T) {
 	})
 }
 
-// The node receives the deletes that can free its disk only if it stays.
-func TestKnownIssueStoreThatFillsDiskRefusesPuts(t *testing.T) {
+func TestKnownIssueOneFullDiskRefusesPuts(t *testing.T) {
 	runStorageTest(t, "learner", func(t *testing.T, c *sim.Cluster, layout simtest.ShardLayout) {
 		learner := layout[topology.SlotLearner]
 		learner.DiskUsage.Level = space.LevelFull

@@ -12,7 +12,6 @@ import (
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
@@ -77,34 +76,6 @@ func TestFullDiskCountsAsFailedNode(t *testing.T) {
 				requirePuts(t, c, 5*time.Second)
 				require.Equal(t, controlpb.HealthUp, getHealth(full))
 			})
-		})
-	}
-}
-
-func fillWithOtherFiles(p *sim.Process) {
-	p.DiskUsage, p.HasLackedSpace = space.Usage{TotalSize: 1 << 30, UsedSize: 1 << 30, ReserveSize: 1 << 20}, true
-	p.DiskUsage.SetFreeSize(0)
-}
-
-func TestDiskFullOfOtherFilesWithdrawsInSiteOfTwoNodes(t *testing.T) {
-	for slot := range len(simtest.ShardLayout{}) {
-		runStorageTest(t, fmt.Sprint("slot ", slot), func(t *testing.T, c *sim.Cluster, layout simtest.ShardLayout) {
-			full, partner := layout[slot], layout[slot^1]
-			fillWithOtherFiles(full)
-			c.RunFor(time.Second)
-			requirePuts(t, c, 10*time.Second)
-			c.Schedule(3*time.Second, c.Network.CutLink())
-			c.RunFor(5*time.Second + timing.WithdrawalRetryInterval) // The shards have needed a primary node during the cut.
-			requirePuts(t, c, 5*time.Second)
-			require.Equal(t, controlpb.HealthDiskFull, getHealth(full))
-			require.EqualValues(t, 1, c.GetSummary().StateId)
-
-			fillWithOtherFiles(partner)
-			c.RunFor(5 * time.Second)
-			require.Equal(t, command.CodeDiskFull, simtest.RunAttempt(c, c.NewPut(0, 0)))
-			c.RunOperations(time.Second, c.NewGet(0, 0))
-			simtest.WriteAllKeys(c, 0)
-			full.DiskUsage, partner.DiskUsage = space.Usage{}, space.Usage{}
 		})
 	}
 }
