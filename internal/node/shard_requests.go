@@ -76,8 +76,8 @@ func (n *Node) ProposeVerification(run *verification.Run) {
 	n.partition.GetVerifications().ProposeVerification(run)
 }
 
-// IsAnyDiskTaskStalled reports whether a read or a write of the disk has exceeded its timeout.
-func (n *Node) IsAnyDiskTaskStalled() bool { return n.partition.IsAnyDiskTaskStalled() }
+// GetDiskStallDuration returns for how long a read or a write of the disk has been beyond its timeout.
+func (n *Node) GetDiskStallDuration() time.Duration { return n.partition.GetDiskStallDuration() }
 
 // EndVerification stops watching. Deliver may still be called for entries that are being applied.
 func (n *Node) EndVerification(run *verification.Run) {

@@ -57,45 +57,34 @@ func runSiteBitFlips(t *trial) {
 	t.checkNoDiskReplaced()
 }
 
-// runDiskFull restarts a primary node on a volume without a free block. In a site of two nodes, the other disk is full for a time too.
+// runDiskFull restarts a primary node on a volume without a free block.
 func runDiskFull(t *trial) {
 	name := t.chooseNode(primarySite)
 	volume := t.moveToVolume(name)
-	var partnerVolume *devcluster.Volume
-	if names := t.listNodes(primarySite, devcluster.RoleStorage); len(names) == 2 {
-		t.waitForRecovery()
-		partnerVolume = t.moveToVolume(names[1-slices.Index(names, name)])
-	}
 	t.startLoad()
 	restart := killProcesses(t, name)
 	t.runStep("fill the volume", volume.FillSpace)
 	t.checkNoFailure(t.stopLoad())
 	restart()
 	t.waitForStatus("the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 1 })
-	if partnerVolume != nil {
-		t.runStep("fill the other node's volume", partnerVolume.FillSpace)
-		t.waitForStatus("both alarms", func(status *twinkvv1.Status) bool {
-			return countAlarms(status, "disk-full") == 2 && !hasWithdrawnNode(status)
-		})
+	if len(t.listNodes(primarySite, devcluster.RoleStorage)) == 2 {
 		t.checkOnlyPutsAreRefused()
-		t.runStep("free the other node's volume", partnerVolume.FreeSpace)
+	} else {
+		t.waitForStatus("the withdrawal", func(status *twinkvv1.Status) bool {
+			return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Health == controlpb.HealthDiskFull })
+		})
+		t.waitForStatus("every shard to serve", func(status *twinkvv1.Status) bool { return status.ServingShardCount == status.ShardCount })
+		t.startCustomLoad(t.options.ConnectionCount, workload.Options{Spec: t.options.Spec, Rate: t.options.Rate})
+		t.sleepFor(t.options.Duration)
+		t.checkMasked(t.stopLoad())
 	}
-	t.waitForStatus("the withdrawal", hasWithdrawnNode)
-	t.waitForStatus("every shard to serve", func(status *twinkvv1.Status) bool { return status.ServingShardCount == status.ShardCount })
-	t.startCustomLoad(t.options.ConnectionCount, workload.Options{Spec: t.options.Spec, Rate: t.options.Rate})
-	t.sleepFor(t.options.Duration)
-	t.checkMasked(t.stopLoad())
 	t.runStep("free the volume's space", volume.FreeSpace)
 	t.waitForStatus("the end of the alarm", func(status *twinkvv1.Status) bool { return countAlarms(status, "disk-full") == 0 })
 	t.startLoad()
 	t.checkMasked(t.finishLoad())
 }
 
-func hasWithdrawnNode(status *twinkvv1.Status) bool {
-	return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool { return node.Health == controlpb.HealthDiskFull })
-}
-
-// checkOnlyPutsAreRefused runs deletes, puts and gets while both nodes of a site have full disks.
+// checkOnlyPutsAreRefused runs deletes, puts and gets while a node that cannot be replaced has a full disk.
 func (t *trial) checkOnlyPutsAreRefused() {
 	t.waitForRecovery()
 	options := t.makeLoadOptions("heavy-deletes", t.options.Rate)

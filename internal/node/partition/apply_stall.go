@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -11,18 +12,27 @@ import (
 // applyQueues ends with the queue of large commands.
 type applyQueues []*applyQueue
 
-// IsDiskStalled reports whether the disk has blocked the writes or the current reads of clients for longer than their timeout.
+// IsDiskStalled reports whether the disk has blocked the writes for longer than their timeout.
 func (p *Partition) IsDiskStalled() bool {
 	isStalled := func(q *applyQueue) bool { return q.submittedAt != 0 && p.now.Sub(q.submittedAt) > timing.ApplyTimeout }
 	return p.log.GetWriteDuration(p.now) > timing.DiskTimeout+p.timeoutExtension ||
 		slices.ContainsFunc(p.applyQueues[:len(p.applyQueues)-1], isStalled) || // A large command may take longer.
-		p.reads.isStalled || p.repair.GetSuspensionDuration(p.now) > timing.ApplyTimeout
+		p.repair.GetSuspensionDuration(p.now) > timing.ApplyTimeout
 }
 
-// IsAnyDiskTaskStalled also covers the reads of background work, snapshots and the feed. Those change no role, because
-// any other replica can serve their clients.
+// IsAnyDiskTaskStalled also covers reads. A node with a stalled read of a client is slow, so it hands over its leaderships
+// but still counts for a majority. Those of background work, snapshots and the feed change no role, because any other replica
+// can serve their clients.
 func (p *Partition) IsAnyDiskTaskStalled() bool {
-	return p.readWatchdog.IsStalled() || p.IsDiskStalled()
+	return p.readWatchdog.IsStalled() || p.reads.isStalled || p.IsDiskStalled()
+}
+
+// GetDiskStallDuration returns for how long IsAnyDiskTaskStalled has held.
+func (p *Partition) GetDiskStallDuration() time.Duration {
+	if !p.IsAnyDiskTaskStalled() {
+		return 0
+	}
+	return p.now.Sub(p.unstalledAt)
 }
 
 func (p *Partition) observeDiskProgress() {
@@ -36,6 +46,9 @@ func (p *Partition) observeDiskProgress() {
 		// A scan can compute for longer than the timeout, and a feed task can precede it in its queue.
 		isOverdue := t.submittedAt != 0 && p.now.Sub(t.progressAt) > timing.ApplyTimeout
 		p.reads.isStalled = p.reads.isStalled || isOverdue && (!t.isCostly || p.readWatchdog.IsStalled())
+	}
+	if !p.IsAnyDiskTaskStalled() {
+		p.unstalledAt = p.now
 	}
 }
 

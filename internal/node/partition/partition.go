@@ -95,6 +95,7 @@ type Partition struct {
 	jobs          jobdriver.Driver
 	installer     jobdriver.Installer
 	readWatchdog  diskhealth.ReadWatchdog
+	unstalledAt   env.Instant
 	jobShortage   diskhealth.JobShortage
 	transactions  *transactionHost
 	verifications verification.Table

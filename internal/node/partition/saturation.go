@@ -14,7 +14,7 @@ const saturatedWriteCount = 4096
 func (p *Partition) DescribeLoad() liveness.Load {
 	return liveness.Load{
 		IsSaturated: p.load.GetQueueLength() >= saturatedWriteCount, HasBacklog: p.load.HasBacklog(), IsShedding: p.load.IsShedding(),
-		Throughput: p.load.GetThroughput(),
+		Throughput: p.load.GetThroughput(), HasStalledRead: p.reads.isStalled,
 	}
 }
 

@@ -26,6 +26,8 @@ type Detector struct {
 	incarnation base.IncarnationID
 	// startedAt is when this process began to receive. No peer counts as absent for the time before it.
 	startedAt env.Instant
+	// hasStalledRead is from the last Load.
+	hasStalledRead bool
 	// peers is sorted by ID.
 	peers      []*Peer
 	slowness   slownessMonitor
@@ -123,14 +125,16 @@ func (d *Detector) UpdateSlowness(now env.Instant) bool {
 	return d.declaresSlowness()
 }
 
-func (d *Detector) declaresSlowness() bool { return d.slowness.isSlow || d.throttling.isThrottled }
+func (d *Detector) declaresSlowness() bool {
+	return d.slowness.isSlow || d.throttling.isThrottled || d.hasStalledRead
+}
 
 // DescribeSlowness returns the measurements behind the last result of UpdateSlowness, as attributes of a log record.
 func (d *Detector) DescribeSlowness() []any {
 	return []any{
 		"slow", d.declaresSlowness(), "throttled", d.throttling.isThrottled, "late_episode_count", len(d.slowness.episodes),
 		"tick_delay_percent", int(100 * d.throttling.recent.tickDelayShare), "cpu_percent", int(100 * d.throttling.recent.processorUsage),
-		"steal_percent", int(100 * d.throttling.recent.stealShare), "has_backlog", d.throttling.recent.hasBacklog,
+		"steal_percent", int(100 * d.throttling.recent.stealShare), "has_backlog", d.throttling.recent.hasBacklog, "has_stalled_read", d.hasStalledRead,
 	}
 }
 

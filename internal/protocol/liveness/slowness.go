@@ -71,11 +71,14 @@ type Load struct {
 	// IsSaturated says that the node has many unfinished writes, HasBacklog that they are many for its throughput, and
 	// IsShedding that it refuses some.
 	IsSaturated, HasBacklog, IsShedding bool
+	// HasStalledRead says that a get or a scan has exceeded its timeout in the disk.
+	HasStalledRead bool
 }
 
 // ObserveLoad must precede UpdateSlowness.
 func (d *Detector) ObserveLoad(now env.Instant, load Load) {
 	d.throttling.recordTick(now, load)
+	d.hasStalledRead = load.HasStalledRead
 	if load.IsSaturated {
 		d.slowness.saturation.RecordMessage(now)
 	}

@@ -85,8 +85,9 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 	var replicaCount int
 	var startError error
 	var isStalled bool
+	applyTimeout := time.Duration(request.ApplyTimeoutMs) * time.Millisecond
 	if err := s.thread.Call(ctx, func() {
-		if isStalled = s.node.IsAnyDiskTaskStalled(); !isStalled {
+		if isStalled = s.node.GetDiskStallDuration() > applyTimeout; !isStalled {
 			replicaCount, startError = s.node.StartVerification(run, shards)
 		}
 	}); err != nil {
@@ -103,14 +104,16 @@ func (s *verifyService) ComputeChecksums(stream adminpb.Verifier_ComputeChecksum
 		return err
 	}
 	s.thread.Post(func() { s.node.ProposeVerification(run) })
-	return sendChecksums(ctx, stream.Send, s.isDiskStalled, func(ctx context.Context) (*adminpb.ComputeChecksumsResponse, error) {
-		return s.hashCaptures(ctx, queue, replicaCount, time.Duration(request.ApplyTimeoutMs)*time.Millisecond)
+	isDiskStalled := func(ctx context.Context) bool { return s.getDiskStallDuration(ctx) > applyTimeout }
+	return sendChecksums(ctx, stream.Send, isDiskStalled, func(ctx context.Context) (*adminpb.ComputeChecksumsResponse, error) {
+		return s.hashCaptures(ctx, queue, replicaCount, applyTimeout)
 	})
 }
 
-func (s *verifyService) isDiskStalled(ctx context.Context) bool {
-	isStalled, err := awaitResult(ctx, s.thread, func(done func(bool)) { done(s.node.IsAnyDiskTaskStalled()) })
-	return err == nil && isStalled
+// getDiskStallDuration returns zero if the node does not answer.
+func (s *verifyService) getDiskStallDuration(ctx context.Context) time.Duration {
+	duration, _ := awaitResult(ctx, s.thread, func(done func(time.Duration)) { done(s.node.GetDiskStallDuration()) })
+	return duration
 }
 
 // sendChecksums sends the result of compute, or a failure as soon as isDiskStalled holds. It always waits for compute,

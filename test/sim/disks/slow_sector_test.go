@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -50,6 +51,26 @@ func TestStalledReadOfClientMovesLeadership(t *testing.T) {
 	})
 }
 
+// Behind a cut link, a site of two nodes needs both for every majority.
+func TestNodeWithStalledReadStillVotes(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 4}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		heal := c.Network.CutLink()
+		c.RunFor(20 * time.Second)
+		stalledNode := c.FindLeader(0)
+		hangQueues(stalledNode, env.QueueGet, env.GetQueueCount)
+		c.SubmitAttempt(stalledNode, c.NewGet(0, 0))
+		c.RunFor(2 * timing.ApplyTimeout)
+		for shard := range base.ShardID(c.Options.ShardCount) {
+			require.Equal(t, command.CodeOK, simtest.RunAttempt(c, c.NewPut(shard, 1)))
+			require.Equal(t, command.CodeOK, simtest.RunAttempt(c, c.NewGet(shard, 1)))
+		}
+		clear(stalledNode.HungQueues)
+		heal()
+	})
+}
+
 func TestStalledBackgroundReadChangesNoRole(t *testing.T) {
 	runStorageTest(t, "leader", func(t *testing.T, c *sim.Cluster, layout simtest.ShardLayout) {
 		layout[0].Storage.State.SetPendingRead(true)
@@ -59,10 +80,11 @@ func TestStalledBackgroundReadChangesNoRole(t *testing.T) {
 			require.Same(t, layout[0], c.FindLeader(0))
 		}
 		require.True(t, hasReadStallAlarm(c))
-		require.True(t, layout[0].GetNode().IsAnyDiskTaskStalled())
+		require.InDelta(t, 10*time.Second-timing.ApplyTimeout, layout[0].GetNode().GetDiskStallDuration(), float64(time.Second))
 		layout[0].Storage.State.SetPendingRead(false)
 		c.RunFor(3 * time.Second)
 		require.False(t, hasReadStallAlarm(c))
+		require.Zero(t, layout[0].GetNode().GetDiskStallDuration())
 	})
 }
 
