@@ -16,6 +16,8 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | The excess of a hot key | Refused once its predicted wait exceeds half of `max_write_stall` | No bound, or a fixed count. The oldest waiter goes first, so each grant would go to a call that is about to expire |
 | The code of that refusal | `overloaded` that names the node itself as the leader, for which the Go client does not throttle | A new code, which earlier clients take for an unknown outcome |
 | When waiters stop blocking | No holder of the key has ended for a timeout that doubles | The age of the oldest holder, which starves every exclusive request on a link whose commits exceed it. A timeout for each waiter, which the next waiter would start again |
+| [Additions near a bound](../bugs/bounded-additions-have-no-queue-limit.md) | They take turns too, and a turn proposes at most twice what the last one has served | The mean interval between two results, which arrive in bursts. A fixed number for each turn, which would cap an account with wide bounds |
+| [The backlog of a link drop](../bugs/link-drop-fills-key-queue.md) | Half of the node's hard limits, and the low limits only once a waiter has waited for half of `max_write_stall` | Low limits while the key is stalled, which it also is during a drop. A wait of one second, which the gets of a drop exceed |
 
 The state of a key is one `keyQueue`, to which its waiters point. A pass over the waiters therefore looks each key up once, instead of three times for each waiter.
 My first version counted a waiter for the bounds of all its keys. Those for a stalled key then made a free key refuse its own few transactions.
@@ -47,4 +49,5 @@ In the last row most attempts hold one key while they wait for the other, which 
 
 - Before `upgrade finalize`, a shard reports no wait, so a waiting multi-tag call still counts as load.
 - Requests that arrive together, before any of them has met the lock, are all in the log and cannot be refused. Only their deadline and the hard limits bound them.
+- A stalled key refuses no multi-tag addition, because only its entry shows whether it must wait. The node's hard limits and the deadline bound those.
 - A key's first waiter delays its additions for 100 ms after the last holder that ends.

@@ -12,10 +12,16 @@ import (
 const (
 	// initialStallTimeout is how long the waiters of a key delay younger requests while none of its holders ends.
 	initialStallTimeout = 100 * time.Millisecond
-	// The hard limits on the waiters that need one key without other holders.
-	maxKeyWaiterCount = 8192
-	maxKeyWaiterSize  = 64 << 20
-	// minRefusedTurnCount is the number of waiting exclusive prepares below which their predicted wait refuses none.
+	// The hard limits on the demand for one key are half of those of a node, which leaves room for the writes of a link drop.
+	maxKeyWaiterCount = 1 << 18
+	maxKeyWaiterSize  = 256 << 20
+	// The limits once a waiter has exceeded Shard.getMaxWait.
+	maxOverdueKeyWaiterCount = 8192
+	maxOverdueKeyWaiterSize  = 64 << 20
+	// The first turn of a key proposes up to initialGrantLimit additions, and each later one at least minGrantLimit.
+	initialGrantLimit = 1024
+	minGrantLimit     = 32
+	// minRefusedTurnCount is the number of prepares that wait for a turn below which their predicted wait refuses none.
 	minRefusedTurnCount = 16
 	// turnSampleCount smooths keyQueue.turnDuration. A sample counts as at most maxTurnGrowth times that, plus minTurnSample,
 	// so that one stall of the log does not look like a lower capacity.
@@ -28,15 +34,17 @@ const (
 type keyQueue struct {
 	key         string
 	waiterCount int
-	// exclusiveCount of them, with exclusiveSize bytes, have an exclusive lock. turnCount of those are prepares, which hold it
-	// one after the other. The remaining ones are writes, which all proceed at once. Each pass of grantWaiters counts them again,
-	// without those that wait for another, stalled key.
-	exclusiveCount, exclusiveSize, turnCount int
-	hasExpiration                            bool
-	// turnDuration is the mean interval between two grants to such a prepare. The last one was at grantedAt, which is zero if
-	// none has been waiting since.
+	demand
+	hasExpiration bool
+	// A turn begins when a prepare that needs the key without holders is granted. turnDuration is the mean interval between two
+	// turns. The last one began at grantedAt, which is zero if no prepare has been waiting for one since.
 	turnDuration time.Duration
 	grantedAt    env.Instant
+	// servedCount prepares have had their result in the present turn. extraServedCount is the mean of that, minus one.
+	servedCount      int
+	extraServedCount float64
+	// grantLimit bounds the additions that are proposed together with an uncertain one. Most others would only meet the lock again.
+	grantLimit int
 
 	// isStalled is set once no holder has ended for stallTimeout since progressAt. It lasts until the holders of that time, whose
 	// prepares are in the entries up to stalledIndex, have ended. The timeout then doubles, so that a slow link starves no waiter.
@@ -50,6 +58,18 @@ type keyQueue struct {
 	claimPass uint64
 }
 
+// demand describes the waiters for which keyQueue.needsTurn is true. Each pass of grantWaiters counts them again, without
+// those that wait for another, stalled key.
+type demand struct {
+	// turnCount of the requestCount waiters are prepares. The remaining ones are writes, which all proceed at once.
+	requestCount, requestSize, turnCount int
+	// grantCount of those prepares are proposed, and have no result yet.
+	grantCount int
+	// hasUncertainAddition is set if one of them has a shared lock.
+	hasUncertainAddition bool
+	longestWait          time.Duration
+}
+
 // claim is what the holders and the older waiters of a key leave to a waiter.
 type claim struct {
 	// hasHolder and hasExclusiveHolder omit the endingIntents.
@@ -58,29 +78,52 @@ type claim struct {
 	isBlocked, isShared bool
 }
 
+// needsTurn reports whether a request with lock, behind the counted waiters, depends on the end of all holders. An addition
+// does if it or an older one is uncertain, unless the key is stalled.
+func (q *keyQueue) needsTurn(lock *transaction.Lock, isUncertain bool) bool {
+	return !lock.IsShared || !q.isStalled && (isUncertain || q.hasUncertainAddition)
+}
+
 // countDemand adds r, which needs lock.
-func (q *keyQueue) countDemand(r *request, lock *transaction.Lock) {
-	if lock.IsShared {
+func (q *keyQueue) countDemand(r *request, lock *transaction.Lock, now env.Instant) {
+	w := r.wait
+	if !q.needsTurn(lock, w.isUncertain) {
 		return
 	}
-	if q.exclusiveCount, q.exclusiveSize = q.exclusiveCount+1, q.exclusiveSize+r.wait.size; r.write == nil {
+	q.requestCount, q.requestSize, q.longestWait = q.requestCount+1, q.requestSize+w.size, max(q.longestWait, now.Sub(w.startedAt))
+	q.hasUncertainAddition = q.hasUncertainAddition || lock.IsShared
+	if r.write == nil {
 		q.turnCount++
+	}
+	if w.isGranted {
+		q.grantCount++
 	}
 }
 
-// isFull reports whether a further exclusive request would exceed the hard limits, or wait for over maxWait. Without the
+// isFull reports whether a further request that needs a turn would exceed the limits, or wait for over maxWait. Without the
 // latter, a key that gets more requests than it can serve would be granted only to those whose deadline is about to pass.
 func (q *keyQueue) isFull(maxWait time.Duration) bool {
-	return q.exclusiveCount >= maxKeyWaiterCount || q.exclusiveSize >= maxKeyWaiterSize ||
-		q.turnCount >= minRefusedTurnCount && time.Duration(q.turnCount)*q.turnDuration > maxWait
+	maxCount, maxSize := maxKeyWaiterCount, maxKeyWaiterSize
+	if q.longestWait > maxWait {
+		maxCount, maxSize = maxOverdueKeyWaiterCount, maxOverdueKeyWaiterSize
+	}
+	return q.requestCount >= maxCount || q.requestSize >= maxSize || q.turnCount >= minRefusedTurnCount && q.predictWait() > maxWait
 }
 
+func (q *keyQueue) predictWait() time.Duration {
+	return time.Duration(float64(q.turnCount) / (1 + q.extraServedCount) * float64(q.turnDuration))
+}
+
+// observeTurn begins a turn, which may propose twice as many additions as the last one has served.
 func (q *keyQueue) observeTurn(now env.Instant) {
+	q.grantLimit = initialGrantLimit
 	if q.grantedAt != 0 {
 		sample := min(now.Sub(q.grantedAt), maxTurnGrowth*q.turnDuration+minTurnSample)
 		q.turnDuration += (sample - q.turnDuration) / turnSampleCount
+		q.extraServedCount += (float64(max(q.servedCount-1, 0)) - q.extraServedCount) / turnSampleCount
+		q.grantLimit = max(2*q.servedCount, minGrantLimit)
 	}
-	q.grantedAt = now
+	q.grantedAt, q.servedCount = now, 0
 }
 
 // isPassing reports whether holder has got the key during the present stall.
@@ -97,7 +140,7 @@ func (s *Shard) updateClaim(q *keyQueue, key []byte, now env.Instant) {
 	}
 	oldest := slices.IndexFunc(holders, func(intent *transaction.Intent) bool { return !s.endingIntents[intent.Attempt] })
 	q.claim, q.claimPass = claim{hasHolder: oldest >= 0, hasExclusiveHolder: oldest >= 0 && !held.IsShared}, s.passCount
-	q.exclusiveCount, q.exclusiveSize, q.turnCount = 0, 0, 0
+	q.demand = demand{}
 	switch {
 	case q.isStalled && (oldest < 0 || q.isPassing(holders[oldest])):
 		q.isStalled, q.progressAt, q.stallTimeout = false, now, 2*q.stallTimeout
@@ -117,12 +160,15 @@ func (s *Shard) observeEndedHolder(intent *transaction.Intent) {
 	}
 }
 
-// hasFullQueue reports whether one of locks is exclusive, and its key has too many waiters. With isWrite, all count as exclusive.
+// getMaxWait returns the wait for a key from which its queue counts as overloaded. A link drop or a mode switch causes less.
+func (s *Shard) getMaxWait() time.Duration { return s.participant.host.GetMaxWriteStall() / 2 }
+
+// hasFullQueue reports whether one of locks needs a turn, and its key has too many waiters. With isWrite, all count as exclusive.
 func (s *Shard) hasFullQueue(locks []transaction.Lock, isWrite bool) bool {
-	maxWait := s.participant.host.GetMaxWriteStall() / 2
+	maxWait := s.getMaxWait()
 	return slices.ContainsFunc(locks, func(lock transaction.Lock) bool {
 		q := s.waitedKeys[string(lock.Key)]
-		return q != nil && (isWrite || !lock.IsShared) && q.isFull(maxWait)
+		return q != nil && (isWrite || q.needsTurn(&lock, false)) && q.isFull(maxWait)
 	})
 }
 

@@ -19,8 +19,12 @@ import (
 // initialHoldTimeout is below the timeout after which a coordinator aborts an attempt that lacks a vote.
 const initialHoldTimeout = 50 * time.Millisecond
 
-// maxHoldReadCount bounds the reads that wait for one key or range. It exceeds the largest batch.
-const maxHoldReadCount = 1 << 14
+const (
+	// maxHoldReadCount bounds the reads that wait for one key or range. It is half of the limit of a node, as maxKeyWaiterCount is.
+	maxHoldReadCount = 1 << 16
+	// maxOverdueHoldReadCount applies once they have waited for over Shard.getMaxWait. It exceeds the largest batch.
+	maxOverdueHoldReadCount = 1 << 14
+)
 
 // Read is a linearizable get or scan whose lookup could start.
 type Read interface {
@@ -200,7 +204,7 @@ func (s *Shard) FinishLookup(read Read) (isValid bool) {
 // delayRead adds read to the hold of readScope. A new hold continues previous, which may be nil.
 func (s *Shard) delayRead(read Read, readScope scope, previous *hold) {
 	h := s.holdsByScope[readScope]
-	if read.Suspend(h != nil && len(h.waiting) >= maxHoldReadCount) {
+	if read.Suspend(h != nil && s.isHoldFull(h)) {
 		return
 	}
 	if h == nil {
@@ -220,6 +224,13 @@ func (s *Shard) delayRead(read Read, readScope scope, previous *hold) {
 	s.participant.ReadWaitCount++
 	s.markChanged()
 	s.markContended()
+}
+
+func (s *Shard) isHoldFull(h *hold) bool {
+	if s.participant.host.GetInstant().Sub(h.startedAt) > s.getMaxWait() {
+		return len(h.waiting) >= maxOverdueHoldReadCount
+	}
+	return len(h.waiting) >= maxHoldReadCount
 }
 
 // beginDraining withholds only attempts that are younger than every intent. An older one might hold a key in another shard

@@ -192,3 +192,13 @@ func TestReadsOfOneHoldAreBounded(t *testing.T) {
 	}
 	require.Len(t, s.holds[0].waiting, maxHoldReadCount)
 }
+
+func TestReadsOfOverdueHoldHaveLowerLimit(t *testing.T) {
+	s := newTestShard(t, 20)
+	require.False(t, s.AdmitRead(&testRead{}))
+	s.Now = s.Now.Add(s.getMaxWait() + 1)
+	for range maxOverdueHoldReadCount {
+		require.False(t, s.AdmitRead(&testRead{}))
+	}
+	require.Len(t, s.holds[0].waiting, maxOverdueHoldReadCount)
+}

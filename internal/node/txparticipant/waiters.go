@@ -53,8 +53,10 @@ type wait struct {
 	// a stalled one it waits only until recheckAt, because the others may have left a value that meets its bounds either way.
 	isUncertain bool
 	recheckAt   env.Instant
-	// isGranted is set while a request with an exclusive lock is proposed again. It keeps younger requests from overtaking it meanwhile.
+	// isGranted is set while a request that needs a turn is proposed again. It keeps younger requests from overtaking it meanwhile.
 	isGranted bool
+	// hasTurn is set from the grant of a prepare that stays queued until its entry meets a lock.
+	hasTurn bool
 	// isStalled is set if the last grantWaiters found it waiting for the holders of a stalled key.
 	isStalled bool
 	// predecessor, unless it is nil, is a prepare whose entry must be applied first.
@@ -145,7 +147,7 @@ func (s *Shard) queueWaiter(r *request) {
 	if r.wait == nil {
 		s.addWaiter(r, newPrepareWait(&r.step, listLocks(r.step.Prepare.Part)))
 	}
-	r.wait.isGranted = false
+	r.wait.isGranted, r.wait.hasTurn = false, false
 	s.classifyConflict(r.wait)
 }
 
@@ -173,14 +175,14 @@ func (s *Shard) addWaiter(r *request, w *wait) {
 	for index := range w.locks {
 		q := s.waitedKeys[string(w.locks[index].Key)]
 		if q == nil {
-			q = &keyQueue{key: string(w.locks[index].Key), progressAt: now, stallTimeout: initialStallTimeout}
+			q = &keyQueue{key: string(w.locks[index].Key), progressAt: now, stallTimeout: initialStallTimeout, grantLimit: initialGrantLimit}
 			s.waitedKeys[q.key] = q
 		}
 		if q.turnCount == 0 {
 			q.grantedAt = 0
 		}
 		w.queues[index], q.waiterCount, q.hasExpiration = q, q.waiterCount+1, q.hasExpiration || w.isExpiration
-		q.countDemand(r, &w.locks[index])
+		q.countDemand(r, &w.locks[index], now)
 	}
 	index := len(s.waiters)
 	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, w.age) > 0) {
@@ -197,6 +199,9 @@ func (s *Shard) addWaiter(r *request, w *wait) {
 
 func (s *Shard) removeWaiter(r *request) {
 	for _, q := range r.wait.queues {
+		if r.wait.hasTurn {
+			q.servedCount++
+		}
 		if q.waiterCount, q.hasExpiration = q.waiterCount-1, q.hasExpiration && !r.wait.isExpiration; q.waiterCount == 0 {
 			delete(s.waitedKeys, q.key)
 		}
@@ -236,7 +241,7 @@ func (s *Shard) grantWaiters() {
 		}
 		for index, q := range w.queues {
 			if r.wait != nil && (q.isStalled || !w.isStalled) {
-				q.countDemand(r, &w.locks[index])
+				q.countDemand(r, &w.locks[index], now)
 			}
 			if !q.isBlocked && (w.isGranted || !w.isStalled) {
 				q.isBlocked, q.isShared = !w.isGranted || !w.locks[index].IsShared, true
@@ -255,7 +260,8 @@ func (s *Shard) checkConflicts(w *wait, now env.Instant) (isBlocked, isStalled b
 		}
 		isUncertain := w.isUncertain && (!q.isStalled || now < w.recheckAt)
 		awaitsHolder := q.hasExclusiveHolder || q.hasHolder && (!lock.IsShared || isUncertain)
-		isBlocked = isBlocked || awaitsHolder || q.isBlocked || q.isShared && !lock.IsShared
+		isBlocked = isBlocked || awaitsHolder || q.isBlocked || q.isShared && !lock.IsShared ||
+			q.hasUncertainAddition && q.grantCount >= q.grantLimit
 		isStalled = isStalled || awaitsHolder && q.isStalled
 	}
 	return isBlocked, isStalled
@@ -267,12 +273,14 @@ func (s *Shard) grantWaiter(r *request, now env.Instant) {
 	s.queueRequest(r)
 	staysQueued := false // Otherwise a stream of additions would keep passing through the queue.
 	for index := 0; index < len(w.queues) && r.write == nil; index++ {
-		q, isShared := w.queues[index], w.locks[index].IsShared
-		if staysQueued = staysQueued || !isShared || w.isUncertain && q.isStalled; !isShared {
+		q, lock := w.queues[index], &w.locks[index]
+		needsTurn := q.needsTurn(lock, w.isUncertain)
+		if needsTurn && q.grantCount == 0 {
 			q.observeTurn(now)
 		}
+		staysQueued = staysQueued || needsTurn || w.isUncertain
 	}
-	if !staysQueued {
+	if w.hasTurn = staysQueued; !staysQueued {
 		s.removeWaiter(r)
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/internal/storage/staging"
@@ -185,5 +187,27 @@ func TestJobReservesSpaceOnlyForItsItems(t *testing.T) {
 		operation := &sim.Operation{Command: &command.Command{}, Request: command.Request{Command: command.AppendJobCommand(nil, commit)}}
 		require.NotEqual(s.T, command.CodeDiskFull, simtest.RunAttempt(s.Cluster, operation))
 		waitForInstalledJob(s, commit.ID, s.GetNodes()...)
+	})
+}
+
+// A job does not declare its size, so only space.LevelFull ends its staging.
+func TestKnownIssueOversizedRestoreFillsDisk(t *testing.T) {
+	runSpaceTest(t, func(s *simtest.ReconciledShard) {
+		defer limitDisks(s, 4*testReserveSize, s.GetLayout(0)[3])()
+		writer, epoch, code := command.JobWriter{ID: 1}, s.CreateSnapshot(time.Minute).Epoch, command.CodeOK
+		runJobCommand(s, &command.JobCommand{
+			Operation: command.JobBegin, ID: writer.ID, Kind: command.JobRewind, Prefix: s.MakeKey("job"), Descriptor: command.RewindDescriptor{ShardCount: 1}.Encode(),
+		})
+		for index := 0; index < spacePartCount && code == command.CodeOK; index++ {
+			write := command.Write{Key: s.MakeKey(fmt.Sprint("job", index)), Value: make([]byte, spacePartSize)}
+			part := command.AppendRewindPart(nil, &command.RewindPart{ComparedEpoch: epoch, Writes: []command.RewindWrite{{Write: write}}})
+			request := command.Request{Command: command.AppendJobCommand(nil, writer.MakeStage(part, false))}
+			code = simtest.RunAttempt(s.Cluster, &sim.Operation{Command: &command.Command{}, Request: request})
+			s.RunFor(200 * time.Millisecond)
+		}
+		require.Equal(s.T, command.CodeDiskFull, code)
+		code = simtest.RunAttempt(s.Cluster, s.NewPut(0, 0))
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, command.CodeOK, code, "a put outside the prefix") })
+		runJobCommand(s, &command.JobCommand{Operation: command.JobAbort, ID: writer.ID})
 	})
 }

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -136,5 +137,80 @@ func TestWaitersForUndecidedKeyFillNoQueueOfTheirOtherKeys(t *testing.T) {
 		}
 		resolves.release()
 		f.RunFor(10 * time.Second)
+	})
+}
+
+// startBoundedAddition adds up to 300 to an account of other with the bounds 0 and 1,000, or subtracts it.
+func (f *fixture) startBoundedAddition(random *rand.Rand) *call {
+	addition := f.makeAddition(f.other, random.Int64N(601)-300)
+	addition.Add.Max = 1000
+	return f.startWrite(f.makeAddition(f.home, 0), addition)
+}
+
+func TestAccountNearItsBoundsShedsOnlyItsOwnExcess(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		random := rand.New(rand.NewPCG(1, 1))
+		var calls []*call
+		waitersByCode := f.runOpenLoop(5*time.Second, f.home, func(int) *call {
+			calls = append(calls, f.startBoundedAddition(random), f.startBoundedAddition(random), f.startBoundedAddition(random))
+			return f.startBoundedAddition(random)
+		})
+		require.NotEmpty(t, waitersByCode[command.CodeOverloaded])
+		require.Greater(t, len(waitersByCode[command.CodeOK]), 1000)
+		for _, started := range calls {
+			require.Contains(t, []command.Code{command.CodeOK, command.CodeOverloaded}, f.waitForResponse(started).Code)
+		}
+	})
+}
+
+// runLinkDrop calls startCalls in each millisecond, around a link drop of 2.8 s. All calls must have a result.
+func (f *fixture) runLinkDrop(startCalls func(index int) []*call) {
+	f.Schedule(200*time.Millisecond, func() { f.Schedule(2800*time.Millisecond, f.Network.CutLink()) })
+	var calls []*call
+	for index := range 4000 {
+		calls = append(calls, startCalls(index)...)
+		f.RunFor(time.Millisecond)
+	}
+	for _, started := range calls {
+		require.Equal(f.t, command.CodeOK, f.waitForResponse(started).Code, "startedAt=%v", started.startedAt)
+	}
+}
+
+func TestLinkDropFailsNoRequestOfHotKey(t *testing.T) {
+	for name, startCall := range map[string]func(f *fixture) *call{
+		"gets":      func(f *fixture) *call { return f.startGet(f.other) },
+		"additions": func(f *fixture) *call { return f.startWrite(f.makeAddition(f.other, 1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, func(f *fixture) {
+				f.runLinkDrop(func(index int) (calls []*call) {
+					if index%2 == 0 {
+						calls = append(calls, f.startTransfer(f.home, f.other, 0))
+					}
+					for range 7 {
+						calls = append(calls, startCall(f))
+					}
+					return calls
+				})
+			})
+		})
+	}
+}
+
+// If each turn proposed all waiters again, the backlog would lower the capacity of the account.
+func TestBacklogOfAccountNearItsBoundsIsProposedFewTimes(t *testing.T) {
+	runSchedule(t, func(f *fixture) {
+		random, sentSize := rand.New(rand.NewPCG(1, 1)), 0
+		f.Network.Filter = func(frame *sim.Frame) bool {
+			sentSize += len(frame.Data)
+			return true
+		}
+		f.runLinkDrop(func(index int) []*call {
+			if index%2 == 0 {
+				return nil
+			}
+			return []*call{f.startBoundedAddition(random)}
+		})
+		require.Less(t, sentSize/2000, 10_000, "the bytes that the cluster has sent for each call")
 	})
 }
