@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/transaction"
 )
 
@@ -29,4 +30,25 @@ func TestStallTimeoutOfKeyDoubles(t *testing.T) {
 	s.proposeStep(makeStep(transaction.StepResolve, passing))
 	require.Equal(t, 1, expiration.proposalCount)
 	require.False(t, s.HasExpiration(testKey))
+}
+
+type testWrite struct {
+	testExpiration
+	data []byte
+}
+
+func (w *testWrite) GetCommand() []byte { return w.data }
+
+func TestWritesOfOneKeyAreBoundedBeforeAnyIsOverdue(t *testing.T) {
+	for _, valueSize := range []int{0, 64 << 10} {
+		s := newTestShard(t, 1)
+		write := &testWrite{data: command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: testKey, Value: make([]byte, valueSize)}}})}
+		for range min(maxKeyWaiterCount, maxKeyWaiterSize/len(write.data)+1) - 1 {
+			s.QueueWrite(write)
+		}
+		s.participant.Advance()
+		require.False(t, s.RefusesCommand(write.data, false))
+		s.QueueWrite(write)
+		require.True(t, s.RefusesCommand(write.data, false))
+	}
 }
