@@ -7,7 +7,7 @@ The limiter was also the only thing that kept the queue of a hot key short.
 
 ## Options
 
-Only the chosen ones were built. The others were rejected by reasoning.
+Unless a row says otherwise, only the chosen one was built, and the others were rejected by reasoning.
 
 | Question | Choice | Rejected |
 |---|---|---|
@@ -17,7 +17,7 @@ Only the chosen ones were built. The others were rejected by reasoning.
 | The code of that refusal | `overloaded` that names the node itself as the leader, for which the Go client does not throttle | A new code, which earlier clients take for an unknown outcome |
 | When waiters stop blocking | No holder of the key has ended for a timeout that doubles | The age of the oldest holder, which starves every exclusive request on a link whose commits exceed it. A timeout for each waiter, which the next waiter would start again |
 | [Additions near a bound](../bugs/bounded-additions-have-no-queue-limit.md) | They take turns too, and a turn proposes at most twice what the last one has served | The mean interval between two results, which arrive in bursts. A fixed number for each turn, which would cap an account with wide bounds |
-| [The backlog of a link drop](../bugs/link-drop-fills-key-queue.md) | Half of the node's hard limits, and the low limits only once a waiter has waited for half of `max_write_stall` | Low limits while the key is stalled, which it also is during a drop. A wait of one second, which the gets of a drop exceed |
+| [The backlog of a link drop](../bugs/link-drop-fills-key-queue.md) | Higher limits during and after a stall of the shard's log | Low limits only while the key is stalled, which it also is during a drop. High limits until a write has waited for 5 s, which I built first: at 50,000 additions/s on one key, the passes over the waiters saturated the node, and 56,130 timed out |
 
 The state of a key is one `keyQueue`, to which its waiters point. A pass over the waiters therefore looks each key up once, instead of three times for each waiter.
 My first version counted a waiter for the bounds of all its keys. Those for a stalled key then made a free key refuse its own few transactions.

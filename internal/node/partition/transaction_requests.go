@@ -119,7 +119,7 @@ func (r *replica) queueLockedWrite(write *pendingWrite) {
 		return
 	}
 	r.partition.setSuspended(write, true)
-	r.getTransactions().QueueWrite(&lockedWrite{r, *write})
+	r.getTransactions().QueueWrite(&lockedWrite{r, *write}, write.AcceptedAt)
 }
 
 func (w *lockedWrite) GetCommand() []byte {

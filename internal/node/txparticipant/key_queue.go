@@ -12,12 +12,6 @@ import (
 const (
 	// initialStallTimeout is how long the waiters of a key delay younger requests while none of its holders ends.
 	initialStallTimeout = 100 * time.Millisecond
-	// The hard limits on the demand for one key are half of those of a node, which leaves room for the writes of a link drop.
-	maxKeyWaiterCount = 1 << 18
-	maxKeyWaiterSize  = 256 << 20
-	// The limits once a waiter has exceeded Shard.getMaxWait.
-	maxOverdueKeyWaiterCount = 8192
-	maxOverdueKeyWaiterSize  = 64 << 20
 	// The first turn of a key proposes up to initialGrantLimit additions, and each later one at least minGrantLimit.
 	initialGrantLimit = 1024
 	minGrantLimit     = 32
@@ -67,7 +61,6 @@ type demand struct {
 	grantCount int
 	// hasUncertainAddition is set if one of them has a shared lock.
 	hasUncertainAddition bool
-	longestWait          time.Duration
 }
 
 // claim is what the holders and the older waiters of a key leave to a waiter.
@@ -85,12 +78,12 @@ func (q *keyQueue) needsTurn(lock *transaction.Lock, isUncertain bool) bool {
 }
 
 // countDemand adds r, which needs lock.
-func (q *keyQueue) countDemand(r *request, lock *transaction.Lock, now env.Instant) {
+func (q *keyQueue) countDemand(r *request, lock *transaction.Lock) {
 	w := r.wait
 	if !q.needsTurn(lock, w.isUncertain) {
 		return
 	}
-	q.requestCount, q.requestSize, q.longestWait = q.requestCount+1, q.requestSize+w.size, max(q.longestWait, now.Sub(w.startedAt))
+	q.requestCount, q.requestSize = q.requestCount+1, q.requestSize+w.size
 	q.hasUncertainAddition = q.hasUncertainAddition || lock.IsShared
 	if r.write == nil {
 		q.turnCount++
@@ -100,14 +93,10 @@ func (q *keyQueue) countDemand(r *request, lock *transaction.Lock, now env.Insta
 	}
 }
 
-// isFull reports whether a further request that needs a turn would exceed the limits, or wait for over maxWait. Without the
-// latter, a key that gets more requests than it can serve would be granted only to those whose deadline is about to pass.
-func (q *keyQueue) isFull(maxWait time.Duration) bool {
-	maxCount, maxSize := maxKeyWaiterCount, maxKeyWaiterSize
-	if q.longestWait > maxWait {
-		maxCount, maxSize = maxOverdueKeyWaiterCount, maxOverdueKeyWaiterSize
-	}
-	return q.requestCount >= maxCount || q.requestSize >= maxSize || q.turnCount >= minRefusedTurnCount && q.predictWait() > maxWait
+// isFull reports whether a further request that needs a turn would exceed limits.
+func (q *keyQueue) isFull(limits queueLimits) bool {
+	return q.requestCount >= limits.maxCount || q.requestSize >= limits.maxSize ||
+		q.turnCount >= minRefusedTurnCount && q.predictWait() > limits.maxWait
 }
 
 func (q *keyQueue) predictWait() time.Duration {
@@ -160,15 +149,12 @@ func (s *Shard) observeEndedHolder(intent *transaction.Intent) {
 	}
 }
 
-// getMaxWait returns the wait for a key from which its queue counts as overloaded. A link drop or a mode switch causes less.
-func (s *Shard) getMaxWait() time.Duration { return s.participant.host.GetMaxWriteStall() / 2 }
-
 // hasFullQueue reports whether one of locks needs a turn, and its key has too many waiters. With isWrite, all count as exclusive.
 func (s *Shard) hasFullQueue(locks []transaction.Lock, isWrite bool) bool {
-	maxWait := s.getMaxWait()
+	limits := s.getQueueLimits()
 	return slices.ContainsFunc(locks, func(lock transaction.Lock) bool {
 		q := s.waitedKeys[string(lock.Key)]
-		return q != nil && (isWrite || q.needsTurn(&lock, false)) && q.isFull(maxWait)
+		return q != nil && (isWrite || q.needsTurn(&lock, false)) && q.isFull(limits)
 	})
 }
 

@@ -39,16 +39,32 @@ type testWrite struct {
 
 func (w *testWrite) GetCommand() []byte { return w.data }
 
-func TestWritesOfOneKeyAreBoundedBeforeAnyIsOverdue(t *testing.T) {
+func TestLimitsOfKeyAreHigherOnlyAfterStallOfLog(t *testing.T) {
+	const stall = 3 * time.Second
 	for _, valueSize := range []int{0, 64 << 10} {
 		s := newTestShard(t, 1)
 		write := &testWrite{data: command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: testKey, Value: make([]byte, valueSize)}}})}
-		for range min(maxKeyWaiterCount, maxKeyWaiterSize/len(write.data)+1) - 1 {
-			s.QueueWrite(write)
+		proposedAt := s.Now
+		s.Now = s.Now.Add(stall)
+		for range min(maxKeyBacklogCount, maxKeyBacklogSize/len(write.data)+1) - 1 {
+			s.QueueWrite(write, proposedAt)
 		}
 		s.participant.Advance()
 		require.False(t, s.RefusesCommand(write.data, false))
-		s.QueueWrite(write)
-		require.True(t, s.RefusesCommand(write.data, false))
+		s.Now = s.Now.Add(stall)
+		require.True(t, s.RefusesCommand(write.data, false), "the limits of a backlog have outlasted their deadline")
+		s.QueueWrite(write, proposedAt) // It ends a second stall.
+		require.True(t, s.RefusesCommand(write.data, false), "the backlog has no limit")
 	}
+}
+
+// The entries of a saturated node take long, but their results arrive continuously.
+func TestSlowLogRaisesNoLimit(t *testing.T) {
+	s := newTestShard(t, 1)
+	write, proposedAt := &testWrite{data: (&testExpiration{}).GetCommand()}, s.Now
+	for range maxKeyWaiterCount {
+		s.Now = s.Now.Add(time.Millisecond)
+		s.QueueWrite(write, proposedAt)
+	}
+	require.True(t, s.RefusesCommand(write.data, false))
 }

@@ -144,6 +144,9 @@ func (s *Shard) proposeEntry(requests []*request, size int) {
 		entry = transaction.AppendStep(entry, &r.step)
 		command.MarkLargePart(entry, s.findWrittenPart(&r.step))
 	}
+	if len(s.proposedEntries) == 0 {
+		s.log.progressAt = s.participant.host.GetInstant()
+	}
 	s.proposedEntries = append(s.proposedEntries, requests)
 	s.leadership.ProposeSteps(entry)
 }

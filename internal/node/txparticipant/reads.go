@@ -20,7 +20,8 @@ import (
 const initialHoldTimeout = 50 * time.Millisecond
 
 const (
-	// maxHoldReadCount bounds the reads that wait for one key or range. It is half of the limit of a node, as maxKeyWaiterCount is.
+	// maxHoldReadCount bounds the reads that wait for one key or range. It is half of the limit of a node, and leaves room for
+	// the reads of a link drop.
 	maxHoldReadCount = 1 << 16
 	// maxOverdueHoldReadCount applies once they have waited for over Shard.getMaxWait. It exceeds the largest batch.
 	maxOverdueHoldReadCount = 1 << 14

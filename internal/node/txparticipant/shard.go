@@ -27,6 +27,7 @@ type Shard struct {
 	oldIndex base.LogIndex
 	// hasLargeIntent is false if each intent is below minLargePartSize.
 	hasLargeIntent bool
+	log            logProgress
 
 	proposalState
 	waiterQueue
@@ -196,6 +197,7 @@ func (s *Shard) finishRequest(r *request) {
 
 // HandleResults takes the result of the oldest entry that the shard has proposed.
 func (s *Shard) HandleResults(result *command.Result) {
+	s.log.observeResult(0, s.participant.host.GetInstant())
 	requests, results := s.takeProposedEntry(), transaction.GetStepResults(result)
 	for index, r := range requests {
 		if results == nil { // A job or a removal has locked the shard.

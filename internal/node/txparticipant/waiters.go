@@ -82,8 +82,11 @@ func listLocks(data []byte) []transaction.Lock {
 	return transaction.ListLocks(&decoded)
 }
 
-// QueueWrite proposes write again once its keys have no intent.
-func (s *Shard) QueueWrite(write Write) { s.addWriteWaiter(write, false) }
+// QueueWrite proposes write again once its keys have no intent. Its last entry has been in the log since proposedAt.
+func (s *Shard) QueueWrite(write Write, proposedAt env.Instant) {
+	s.log.observeResult(proposedAt, s.participant.host.GetInstant())
+	s.addWriteWaiter(write, false)
+}
 
 // HasExpiration reports whether the removal of key is waiting.
 func (s *Shard) HasExpiration(key []byte) bool {
@@ -182,7 +185,7 @@ func (s *Shard) addWaiter(r *request, w *wait) {
 			q.grantedAt = 0
 		}
 		w.queues[index], q.waiterCount, q.hasExpiration = q, q.waiterCount+1, q.hasExpiration || w.isExpiration
-		q.countDemand(r, &w.locks[index], now)
+		q.countDemand(r, &w.locks[index])
 	}
 	index := len(s.waiters)
 	for index > 0 && (s.waiters[index-1].wait == nil || compareAges(s.waiters[index-1].wait.age, w.age) > 0) {
@@ -241,7 +244,7 @@ func (s *Shard) grantWaiters() {
 		}
 		for index, q := range w.queues {
 			if r.wait != nil && (q.isStalled || !w.isStalled) {
-				q.countDemand(r, &w.locks[index], now)
+				q.countDemand(r, &w.locks[index])
 			}
 			if !q.isBlocked && (w.isGranted || !w.isStalled) {
 				q.isBlocked, q.isShared = !w.isGranted || !w.locks[index].IsShared, true
