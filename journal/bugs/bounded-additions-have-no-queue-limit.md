@@ -5,3 +5,4 @@
 - **Cause.** An uncertain addition has a shared lock, so its key's queue did not count it. Each time the key became free, all waiters were also proposed again, of which about six could succeed. A backlog therefore lowered the capacity.
 - **Fix.** An uncertain addition and those behind it count for the limits and the predicted wait. A turn proposes at most twice as many as the last one has served.
 - **Tests.** `TestAccountNearItsBoundsShedsOnlyItsOwnExcess`, `TestBacklogOfAccountNearItsBoundsIsProposedFewTimes`.
+- **Result.** Real processes on a busy machine, one run each. At 4,000/s for 15 s, 10,524 were decided, the rest refused, and no unrelated put failed. At 400/s, a drop failed none.
