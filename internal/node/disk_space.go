@@ -56,7 +56,7 @@ func (n *Node) announceSpaceLevel(usage space.Usage) {
 	n.alarms.Clear(alarmDiskLow)
 	n.alarms.Clear(alarm.KindDiskFull)
 	if usage.Level >= space.LevelFull {
-		n.alarms.Raise(alarm.KindDiskFull, "the disk is full, so the node has withdrawn or its shards refuse puts; add space, or delete keys")
+		n.alarms.Raise(alarm.KindDiskFull, "the disk is full, so the node has withdrawn or its shards refuse puts; add space, or in sync mode delete keys")
 	} else if usage.Level == space.LevelLow {
 		n.alarms.Raise(alarmDiskLow,
 			fmt.Sprintf("the disk has room for at most about %d MiB of puts", usage.ReserveSize>>20))

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/failover/reconcile"
+	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/space"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -75,4 +76,33 @@ func TestFullDiskReleasesAsyncHistory(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Neither the restarted controllers nor the restarted nodes know the floor.
+func TestFullDiskKeepsOnlyAsyncHistoryAfterRestarts(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		getState := func(p *sim.Process) kv.ShardState {
+			state, _ := p.GetNode().GetStore().GetShardState(0)
+			return state
+		}
+		d.commitTransfer(0, 1, 1)
+		leader := d.FindLeader(0)
+		syncState := getState(leader)
+		d.RunFor(5 * time.Second)
+		healLink := simtest.CutLinkUntilAsync(d.Cluster)
+		d.commitTransfer(0, 1, 1)
+		for _, p := range append(d.GetControllers(), leader) {
+			p.Kill()
+			d.RunFor(time.Second)
+			p.Start()
+			d.RunFor(10 * time.Second)
+		}
+		leader.DiskUsage.Level, leader.HasLackedSpace = space.LevelFull, true
+		d.RunFor(30 * time.Second)
+		state := getState(leader)
+		require.Greater(t, state.HistoryStart, syncState.GetLastCommandEpoch())
+		require.LessOrEqual(t, state.HistoryStart, state.GetLastCommandEpoch())
+		leader.DiskUsage.Level = space.LevelNormal
+		healLink()
+	})
 }
