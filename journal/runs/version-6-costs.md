@@ -36,6 +36,21 @@ One CPU profile of each build, from an overloaded machine with the data on tmpfs
 So the [compact record](../design/plain-command-records.md) has removed the cost of the apply. The flushes now carry that record and the values that an epoch replaces, which an export needs.
 The profile does not explain all of the 16%.
 
+## After the queue limits of keys and the memory budget
+
+The same method. No write failed. The host withheld 39 s from the first round of dc4230ee, and at most 8 s from the others.
+
+| Run | Figure | dc4230ee | 9a3938ef |
+|---|---|---|---|
+| The reference run | Server CPU for a write, µs | 204, 180, 187 | 197, 193, 193 |
+| | Write p99, ms | 18.7, 13.4, 13.7 | 16.2, 14.2, 13.1 |
+| `bench/targets.sh peak` | Thousand writes/s | 426, 465, 440 | 424, 463, 474 |
+| | Server CPU, µs | 45.3, 42.0, 40.9 | 47.4, 43.0, 41.7 |
+| `bench/transfers.sh peak` | Thousand transfers/s | 97, 106, 107 | 101, 103, 95 |
+| | Server CPU, µs | 177, 167, 167 | 181, 176, 174 |
+
+By the medians, a write takes 2 to 3% more CPU time, a transfer 6% more, and the peak of transfers is 5% lower. The spread of the runs is about as large, but transfers took more CPU time in all three pairs.
+
 ## Slow nodes, catch-up, promotion and scans
 
 Each scenario had its own cluster and cores, and up to four ran side by side on one disk. dc4230ee missed the bound of each scenario in every run, and 3dedefca met it in every run.
