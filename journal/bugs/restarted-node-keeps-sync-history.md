@@ -1,4 +1,4 @@
-# A restarted node kept the history of sync writes, and refused puts
+# A restarted node kept the history of sync writes, and refused puts (open)
 
 **Found by** a model-run independent test, as a regression of the [retention of async history](low-disk-drops-history-of-async-writes.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The floor is only in memory, and only the secondary site can report it. A node that did not know it kept all history.
 
-**Fix.** Short of space, such a node keeps the history from the last snapshot of sync mode, which its stored catalog names. If sync ended over 36 hours ago, the catalog has none, and all history stays.
+**Attempt, undone** (254bb0e7). Such a node kept the history from the last snapshot of sync mode, which its stored catalog names. Puts then continued, but another model-run test found that `apply` put back none of 230 async writes.
+An export needs the history from the last snapshot that the secondary site knows to be complete, and that can be earlier. The attempt's test made no export.
 
-**Test.** `TestFullDiskKeepsOnlyAsyncHistoryAfterRestarts`.
+**Left to try.** Store the floor on each primary node.
+
+**Test.** `TestKnownIssueFullDiskKeepsSyncHistoryAfterRestarts`.

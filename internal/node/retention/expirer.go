@@ -61,7 +61,6 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 	conditions := Conditions{
 		Now: now, Retention: host.GetSettings().HistoryRetention, Disk: usage, IsInSecondarySite: host.IsInSecondarySite(),
 		SiteEpoch: epochs.GetProgress().Snapshot.Epoch, CurrentEpoch: epochs.GetEpoch(),
-		FindSyncEpoch: func() base.Epoch { return epochs.GetCatalog().FindLastInSync().Epoch },
 		FindEpoch: func(duration time.Duration) base.Epoch {
 			return epochs.GetCatalog().FindOldestRetained(host.GetWallTime(), duration)
 		},

@@ -45,8 +45,6 @@ type Conditions struct {
 	CurrentEpoch      base.Epoch
 	// KeepsAsyncHistory is set if the history above the floor may be the only means to export async writes, and no operator has given it up.
 	KeepsAsyncHistory bool
-	// FindSyncEpoch returns an epoch below which no write is async, or zero. It is needed only with KeepsAsyncHistory.
-	FindSyncEpoch func() base.Epoch
 	// FindEpoch returns the epoch of the oldest snapshot that a retention covers.
 	FindEpoch func(retention time.Duration) base.Epoch
 }
@@ -99,9 +97,6 @@ func (h *History) UpdateBound(c Conditions) base.Epoch {
 	isFull := c.Disk.Level >= space.LevelFull
 	if isFull {
 		bound = c.CurrentEpoch + 1
-	}
-	if c.KeepsAsyncHistory && required == 0 { // Behind a cut link, restarted controllers do not know the floor.
-		required = c.FindSyncEpoch()
 	}
 	if c.KeepsAsyncHistory || !isFull && (c.IsInSecondarySite || required >= h.droppedEpoch && !h.trend.isNearlyFull(c.Disk)) {
 		return min(bound, required)

@@ -26,7 +26,7 @@ const (
 type record struct {
 	epoch     base.Epoch
 	unixMilli int64
-	// stateID is the coordinator's when the round started.
+	// stateID is the coordinator's when the round started. Binaries of cluster version 2 rely on it.
 	stateID base.StateID
 }
 
@@ -74,17 +74,6 @@ func (c *Catalog) GetNewest() base.Snapshot { return c.getLastOf(len(c.records))
 // FindByEpoch returns the newest snapshot whose epoch is at most epoch.
 func (c *Catalog) FindByEpoch(epoch base.Epoch) base.Snapshot {
 	return c.getLastOf(c.countThrough(epoch))
-}
-
-// FindLastInSync returns the newest snapshot whose round had ended before another started in sync mode. The secondary site
-// therefore has all its writes.
-func (c *Catalog) FindLastInSync() base.Snapshot {
-	for index, r := range slices.Backward(c.records) {
-		if r.stateID.GetMode() == base.ModeSync {
-			return c.getLastOf(index)
-		}
-	}
-	return base.Snapshot{}
 }
 
 // FindAfterEpoch returns the oldest snapshot whose epoch exceeds epoch.

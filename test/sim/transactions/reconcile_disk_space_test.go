@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/storage/kv"
 	"github.com/puvela/twinkv/internal/storage/space"
@@ -79,7 +81,7 @@ func TestFullDiskReleasesAsyncHistory(t *testing.T) {
 }
 
 // Neither the restarted controllers nor the restarted nodes know the floor.
-func TestFullDiskKeepsOnlyAsyncHistoryAfterRestarts(t *testing.T) {
+func TestKnownIssueFullDiskKeepsSyncHistoryAfterRestarts(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
 		getState := func(p *sim.Process) kv.ShardState {
 			state, _ := p.GetNode().GetStore().GetShardState(0)
@@ -100,8 +102,8 @@ func TestFullDiskKeepsOnlyAsyncHistoryAfterRestarts(t *testing.T) {
 		leader.DiskUsage.Level, leader.HasLackedSpace = space.LevelFull, true
 		d.RunFor(30 * time.Second)
 		state := getState(leader)
-		require.Greater(t, state.HistoryStart, syncState.GetLastCommandEpoch())
 		require.LessOrEqual(t, state.HistoryStart, state.GetLastCommandEpoch())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, state.HistoryStart, syncState.GetLastCommandEpoch()) })
 		leader.DiskUsage.Level = space.LevelNormal
 		healLink()
 	})
