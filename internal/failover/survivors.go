@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 )
 
@@ -106,21 +109,42 @@ func (v *ClusterView) IsDiskCurrent(node NodeResponse) bool {
 // IsDiskProven reports whether node has verified its disk, and no recorded move can have superseded that directory.
 //
 // The node tables that record later moves may all be on copies. But the survivors know the first move that concerns any of them,
-// so one known original casts doubt on every node that was stopped.
+// so one known original casts doubt on every node that was stopped. No move is recorded before cluster version 6, and the copies
+// can have finalized the upgrade without a new state, so a restart of the site casts doubt on each disk of an earlier version.
 func (v *ClusterView) IsDiskProven(node NodeResponse) bool {
 	isOriginal := func(other topology.Node) bool {
 		state := v.FindState(other.ID)
 		return other.Site == node.Site && state.GetDiskCurrent() && state.Generation == uint32(v.Generation) && other.HasMovedFrom(state.LocationId)
 	}
-	return node.State.DiskCurrent && !isOriginal(node.Node) && (node.State.Uninterrupted || !slices.ContainsFunc(v.Nodes, isOriginal))
+	mayHaveUnrecordedMove := v.IsSiteRestarted && version.Version(node.State.Membership.GetTopology().GetClusterVersion()) < version.V6
+	return node.State.DiskCurrent && !isOriginal(node.Node) &&
+		(isUninterrupted(node) || !mayHaveUnrecordedMove && !slices.ContainsFunc(v.Nodes, isOriginal))
 }
+
+// isUninterrupted also covers a binary before cluster version 6, which reports only its admission.
+func isUninterrupted(node NodeResponse) bool { return node.State.Uninterrupted || node.State.Admitted }
 
 // MayHaveMovedSite reports whether copies of most directories of the secondary site can have run without these survivors, and
 // prepared later states. That needs an async state first; see package admission.
 func MayHaveMovedSite(survivors []NodeResponse) bool {
+	return isMajorityStopped(survivors, func(node NodeResponse) bool { return !isUninterrupted(node) })
+}
+
+// WasSiteStopped is MayHaveMovedSite, except that it is false after a rolling restart: most nodes must have been stopped at once.
+func WasSiteStopped(survivors []NodeResponse) bool {
+	return slices.ContainsFunc(survivors, func(last NodeResponse) bool {
+		start := last.State.StoppedUnixNs
+		return isMajorityStopped(survivors, func(node NodeResponse) bool {
+			end := node.State.RestartedUnixNs
+			return !isUninterrupted(node) && node.State.StoppedUnixNs <= start && (end == 0 || time.Duration(end-start) >= timing.FailoverInterval)
+		})
+	})
+}
+
+// isMajorityStopped counts the members of the newest node set that are not among survivors as stopped.
+func isMajorityStopped(survivors []NodeResponse, isStopped func(NodeResponse) bool) bool {
 	set := FindNewestSet(survivors)
-	uninterrupted := slices.DeleteFunc(slices.Clone(survivors), func(node NodeResponse) bool { return !node.State.Uninterrupted })
-	return 2*CountMembers(set, uninterrupted) < len(set.GetNodes())
+	return 2*CountMembers(set, slices.DeleteFunc(slices.Clone(survivors), isStopped)) < len(set.GetNodes())
 }
 
 // FindNewestSet returns the secondary node set with the highest version that nodes know, or nil.

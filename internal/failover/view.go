@@ -51,6 +51,8 @@ type ClusterView struct {
 	Clocks map[base.NodeID]ClockReading
 	// AreDisksAttested is PromoteOptions.ConfirmDisksIntact.
 	AreDisksAttested bool
+	// IsSiteRestarted is twinkvv1.Fence.SiteRestarted.
+	IsSiteRestarted bool
 	// EmptyNodeNames are the nodes that answered from a directory that was never admitted.
 	EmptyNodeNames []string
 	// DeadNodes is twinkvv1.Fence.DeadNodes.

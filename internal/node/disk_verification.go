@@ -41,8 +41,10 @@ type diskVerification struct {
 	rollback error
 	// watermark follows the log. It is not that of the options while those must keep the evidence of rollback.
 	watermark *watermark.Record
-	// locationID is Options.LocationID, unless the watermark has that of an earlier process.
-	locationID uint64
+	// locationID is that of the watermark, or else savedLocationID, which is the result of loadLocationID; see location.go.
+	locationID, savedLocationID uint64
+	// startedAt is the wall time at which this process opened the store.
+	startedAt time.Time
 	// servingAt is the first tick in which the node served.
 	servingAt env.Instant
 	// isNewDisk is set if this process created the disk, which can therefore have lost nothing.
@@ -67,9 +69,10 @@ func (n *Node) IsDiskVerified() bool { return n.verification.IsVerified }
 // checkWatermark compares the disk, on which the new incarnation is durable, with the watermark.
 func (n *Node) checkWatermark() {
 	v := &n.verification
+	v.savedLocationID, v.startedAt = n.loadLocationID(), n.environment.GetWallTime()
 	witness, isVerified := n.options.Watermark.GetWitness(n.identity.DiskID)
 	if n.isRolledBack(witness) {
-		v.watermark, v.locationID = &watermark.Record{}, n.options.LocationID
+		v.watermark, v.locationID = &watermark.Record{}, v.savedLocationID
 		n.log.SetWatermark(v.watermark)
 		n.handleRollback("this machine", witness)
 		return
@@ -84,7 +87,7 @@ func (n *Node) beginWatermark() {
 	v := &n.verification
 	invariants.Assert(!n.log.IsWriting(), "the watermark would miss the batch in flight")
 	v.watermark = n.options.Watermark
-	v.locationID = v.watermark.ContinueLocation(n.identity.DiskID, n.options.LocationID)
+	v.locationID = v.watermark.ContinueLocation(n.identity.DiskID, v.savedLocationID)
 	n.log.SetWatermark(v.watermark)
 	position := base.Witness{Incarnation: n.identity.GetIncarnation(), Sequence: n.log.GetDurableSequence()}
 	v.watermark.BeginIncarnation(n.identity.DiskID, position, v.IsVerified)

@@ -203,6 +203,7 @@ func (n *Node) runTick() {
 	n.published.isInSync.Store(n.identity.StateID.GetMode() == base.ModeSync)
 	n.detectFailures(delay)
 	n.recordRunningTime()
+	n.saveLocationID()
 	if n.isServing {
 		n.advanceVerification()
 	}

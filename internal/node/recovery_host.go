@@ -69,6 +69,9 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		MaxClusterVersion: uint32(n.options.Versions.Max), AdmittedStores: n.agent.ListAdmittedStores(),
 		Uninterrupted: n.isUninterrupted(), LocationId: n.verification.locationID,
 	}
+	if !state.Uninterrupted {
+		state.StoppedUnixNs, state.RestartedUnixNs = n.verification.watermark.GetRunningUnixNs(), n.verification.startedAt.UnixNano()
+	}
 	state.CopyVersion, state.MinQuorumSizes = n.agent.GetMinQuorumSizes()
 	if lease := n.agent.GetLease(); lease.StateID != 0 {
 		state.Lease = &failoverpb.Lease{

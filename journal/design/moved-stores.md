@@ -27,7 +27,9 @@ The [original of a copied directory](../bugs/original-of-copied-directory.md) ha
   so the report names every later one. That applies only if most of the node set was stopped for over 2 s, because a running node would have been asked to prepare them.
 
 The location is a hash of the directory's inode and birth time, the host name, the machine ID, the DMI UUID and the peer address. A process that finds a watermark keeps the location in it,
-so a new container on the same host is no move.
+so a new container on the same host is no move. The store keeps that location [for the next reboot](../bugs/reboot-after-address-change-counts-as-move.md).
+
+Two cases have no such evidence: [a move under the manual policy, and one before the finalization](../bugs/false-verdict-after-site-move.md).
 
 ## Cost
 

@@ -45,7 +45,7 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 
 ## What a model-run independent test found
 
-- **A regression, fixed.** A node that restarted without controllers had no quorum size, so four of six running nodes stopped serving. It now takes the largest one of its peers, each of which could serve with that size itself (`TestRestartedNodesLearnQuorumSizeFromPeers`).
+- **A regression, fixed.** A node that restarted without controllers had no quorum size, so four of six running nodes stopped serving. It now takes the largest one of its peers, and [at least its own stored bound](../bugs/restarted-minority-adopts-lower-quorum-size.md) (`TestRestartedNodesLearnQuorumSizeFromPeers`).
 - **Fixed by a refusal.** The size is that of a node's last grant. Two of three primary nodes that were isolated during a link outage still served after the link had returned, as two of eight running nodes.
 
 ## The stored quorum size

@@ -60,7 +60,7 @@ type Fence struct {
 	// can then promote the site, even if they are no majority.
 	DeadNodes []string `protobuf:"bytes,31,rep,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
 	// Set if most secondary nodes had been stopped since they last served, or did not answer. Copies of their
-	// directories can then have run in their place, but only after a switch to async.
+	// directories can then have run in their place, but from cluster version 6 on only after a switch to async.
 	SiteRestarted bool `protobuf:"varint,32,opt,name=site_restarted,json=siteRestarted,proto3" json:"site_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,6 +38,8 @@ type Input struct {
 	IsSyncProvable, IsAsyncBlocked bool
 	ArbiterHealth                  string
 	ArbiterMaxVersion              uint32
+	// HasWaitingMove is set if the admission of a moved store needs an async state.
+	HasWaitingMove bool
 	// PropagationTime is how long the active state took to become durable on every reachable node, or zero.
 	PropagationTime time.Duration
 	// RoundTripP99 is the leader's round trip to the controllers of each site.

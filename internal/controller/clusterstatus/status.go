@@ -55,6 +55,11 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
 	controlpb.CollectAlarms(result)
 	controlpb.SetHeadline(result)
+	if in.HasWaitingMove && result.AsyncBlocked && result.ArbiterHealth != controlpb.HealthFenced {
+		result.Advice = fmt.Sprintf("Stores have moved to another host or directory, and wait for half of their site or for a switch to async. "+
+			"Start any stopped storage node that has not moved, or make sure that nobody promotes %s and run `twinkv dr force-async --confirm-no-promotion %s`.",
+			result.SecondarySite, result.ClusterName)
+	}
 	if in.IsConfirmationAdvised(result) {
 		result.Advice = fmt.Sprintf("Restore the link, and start the nodes that do not run: %[1]s must rule out a promotion of %[2]s. "+
 			"If %[2]s is lost and nobody has run `twinkv dr fence`, run `twinkv dr confirm-no-promotion %[3]s`.",

@@ -1937,8 +1937,11 @@ type NodeState struct {
 	// The version of the node's copy of the controllers' state, and the nonzero min_quorum_size of each node ID in it.
 	CopyVersion    uint64            `protobuf:"varint,273,opt,name=copy_version,json=copyVersion,proto3" json:"copy_version,omitempty"`
 	MinQuorumSizes map[uint32]uint32 `protobuf:"bytes,274,rep,name=min_quorum_sizes,json=minQuorumSizes,proto3" json:"min_quorum_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless uninterrupted is set, the wall times between which the host may not have run the node. Zero means unknown.
+	StoppedUnixNs   int64 `protobuf:"varint,275,opt,name=stopped_unix_ns,json=stoppedUnixNs,proto3" json:"stopped_unix_ns,omitempty"`
+	RestartedUnixNs int64 `protobuf:"varint,276,opt,name=restarted_unix_ns,json=restartedUnixNs,proto3" json:"restarted_unix_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -2242,6 +2245,20 @@ func (x *NodeState) GetMinQuorumSizes() map[uint32]uint32 {
 		return x.MinQuorumSizes
 	}
 	return nil
+}
+
+func (x *NodeState) GetStoppedUnixNs() int64 {
+	if x != nil {
+		return x.StoppedUnixNs
+	}
+	return 0
+}
+
+func (x *NodeState) GetRestartedUnixNs() int64 {
+	if x != nil {
+		return x.RestartedUnixNs
+	}
+	return 0
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2982,7 +2999,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
 	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettled\x120\n" +
 	"\x14open_requests_listed\x18R \x01(\bR\x12openRequestsListed\x12(\n" +
-	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xf6\r\n" +
+	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xcc\x0e\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -3031,7 +3048,9 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\vlocation_id\x18\x90\x02 \x01(\x06R\n" +
 	"locationId\x12\"\n" +
 	"\fcopy_version\x18\x91\x02 \x01(\x04R\vcopyVersion\x12Y\n" +
-	"\x10min_quorum_sizes\x18\x92\x02 \x03(\v2..twinkv.recovery.NodeState.MinQuorumSizesEntryR\x0eminQuorumSizes\x1aA\n" +
+	"\x10min_quorum_sizes\x18\x92\x02 \x03(\v2..twinkv.recovery.NodeState.MinQuorumSizesEntryR\x0eminQuorumSizes\x12'\n" +
+	"\x0fstopped_unix_ns\x18\x93\x02 \x01(\x03R\rstoppedUnixNs\x12+\n" +
+	"\x11restarted_unix_ns\x18\x94\x02 \x01(\x03R\x0frestartedUnixNs\x1aA\n" +
 	"\x13MinQuorumSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe8\x01\n" +

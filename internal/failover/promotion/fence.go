@@ -113,7 +113,9 @@ func makeFence(c *failover.Coordinator, view *failover.ClusterView, secondaries,
 		DeadNodes: view.DeadNodes,
 	}
 	// A restart after a fence casts no doubt on the disks, and a repeated fence removes none.
-	fence.SiteRestarted = view.ClusterVersion >= version.V6 && (previous == nil || previous.SiteRestarted) && failover.MayHaveMovedSite(secondaries)
+	// Before cluster version 6 it costs the proof of those disks, which a rolling restart must keep.
+	fence.SiteRestarted = (previous == nil || previous.SiteRestarted) && failover.MayHaveMovedSite(secondaries) &&
+		(view.ClusterVersion >= version.V6 || failover.WasSiteStopped(secondaries))
 	// A fenced node stays fenced, so the proof of an earlier run holds after the primary site is switched off.
 	if previous.GetPrimaryComplete() {
 		fence.PrimaryNodes, fence.PrimaryComplete = previous.PrimaryNodes, true

@@ -48,6 +48,8 @@ type evidence struct {
 	mayLackPreparedState bool
 	// mayHaveMoved is set if copies of most directories can have prepared states after the next async one.
 	mayHaveMoved bool
+	// wasSiteStopped is mayHaveMoved, unless the nodes were stopped one after another.
+	wasSiteStopped bool
 	// isMinority is set if the survivors are a quorum only by the fence's dead nodes. It implies mayLackPreparedState, even with
 	// half of set: the dead nodes can have stored later sets.
 	isMinority bool
@@ -251,6 +253,7 @@ func (e *evidence) limitByFencedPrimary() (*stateLimit, error) {
 func collectEvidence(view *failover.ClusterView, fence *twinkvv1.Fence, survivors []failover.NodeResponse) *evidence {
 	e := &evidence{fence: fence, survivors: failover.ListStates(survivors), clockMargin: view.SelectClockMargin()}
 	e.mayHaveMoved = fence.SiteRestarted && !view.AreDisksAttested
+	e.wasSiteStopped, view.IsSiteRestarted = e.mayHaveMoved && failover.WasSiteStopped(survivors), fence.SiteRestarted
 	e.currentLeases = make([]*failoverpb.Lease, len(survivors))
 	var current []failover.NodeResponse
 	for index, node := range survivors {

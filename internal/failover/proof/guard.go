@@ -37,6 +37,10 @@ func (e *evidence) limitByGuard() (*stateLimit, error) {
 		limit.explanation = fmt.Sprintf("Copies of the restarted nodes' directories can have stored the announcement of state %d.", id)
 	case base.StateID(arbiter.GetStateId()) >= id:
 		limit.explanation = fmt.Sprintf("The primary site had recorded state %d at the arbiter.", arbiter.StateId)
+	case guard.Manual && e.wasSiteStopped:
+		// The assumption below would be false after every such move, although the cluster has returned to sync.
+		limit.explanation = fmt.Sprintf("Most nodes were stopped at once, so the site can have moved to copies of their directories, "+
+			"for which an operator starts state %d even with async_policy=manual.", id)
 	case guard.Manual:
 		limit.id = id - 1
 		limit.explanation = fmt.Sprintf("With async_policy=manual, state %d cannot start without this site.", id)

@@ -26,7 +26,7 @@ type servingLease struct {
 	expiresAt, grantExpiresAt env.Instant
 	// grantedInstant is the report that this grant has answered.
 	grantedInstant env.Instant
-	// quorumSize is that of the last grant. A process that has had none takes the largest one of its peers, and has zero until then.
+	// quorumSize is that of the last grant. A process that has had none uses adoptQuorumSize, and has zero until then.
 	quorumSize int
 }
 
@@ -77,10 +77,12 @@ func (a *Agent) renewLeaseFromPeers(identity *Identity, answer *controlpb.StateA
 	}
 }
 
-// adoptQuorumSize raises the quorum size to that of answer, unless this process has had a grant.
+// adoptQuorumSize raises the quorum size to that of answer, unless this process has had a grant. A peer can have had a later and
+// lower grant, but a recovery relies on this node's bound in the controllers' state.
 func (a *Agent) adoptQuorumSize(identity *Identity, answer *controlpb.StateAnswer) {
-	if a.lease.grantExpiresAt == 0 && answer.RecipientStore == uint32(identity.Store) {
-		a.lease.quorumSize = max(a.lease.quorumSize, int(answer.QuorumSize))
+	if a.lease.grantExpiresAt == 0 && answer.QuorumSize != 0 && answer.RecipientStore == uint32(identity.Store) {
+		_, minSizes := a.GetMinQuorumSizes()
+		a.lease.quorumSize = max(a.lease.quorumSize, int(answer.QuorumSize), int(minSizes[uint32(identity.Node)]))
 	}
 }
 

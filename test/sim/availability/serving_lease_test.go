@@ -256,3 +256,32 @@ func TestRecoveryRefusesMinorityWithEarlierQuorumSize(t *testing.T) {
 		})
 	}
 }
+
+// While two nodes are down, their peers get a lower quorum size. The two restart without controllers, and are isolated before a grant.
+func TestRestartedMinorityKeepsStoredQuorumSize(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		startAsyncMaintenance(c)
+		layout := c.GetLayout(0)
+		stopped := []*sim.Process{layout[0], layout[1], layout[2]}
+		for _, p := range stopped {
+			p.Kill()
+		}
+		c.RunFor(4 * time.Second)
+		controllers := c.SelectProcesses(func(p *sim.Process) bool { return p.Spec.Role == topology.RoleController })
+		for _, p := range controllers {
+			p.Kill()
+		}
+		c.RunFor(3 * time.Second)
+		sim.MakeGroupStart(stopped)()
+		c.RunFor(3 * timing.ControllerAbsentAfter)
+		require.Equal(t, command.CodeOK, simtest.RunSingleAttempt(c, c.NewPut(0, 1)).Response.Code)
+		isolateProcesses(c, layout[:2])
+		sim.MakeGroupStart(controllers)()
+		c.RunFor(10 * time.Second)
+		isServed, err := recoverBesideIsolatedNodes(c, t, layout[:2], "")
+		require.NoError(t, err)
+		require.False(t, isServed)
+	})
+}

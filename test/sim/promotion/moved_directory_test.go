@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
@@ -79,18 +80,135 @@ func TestMoveOfSiteUnderManualPolicyNeedsForcedAsync(t *testing.T) {
 		c.WaitUntilSettled()
 		c.RunFor(time.Second)
 		moved := c.GetSiteNodes(simtest.West)
-		for _, p := range moved {
-			p.MoveDirectory()
+		var restorations []func() sim.Backup
+		for _, p := range c.GetSite(simtest.West) {
+			restorations = append(restorations, p.MoveDirectory())
 		}
-		sim.MakeGroupStart(moved)()
+		sim.MakeGroupStart(c.GetSite(simtest.West))()
 		c.RunFor(10 * time.Second)
 		require.False(t, moved[0].GetNode().IsServing() || moved[1].GetNode().IsServing())
 		require.True(t, c.GetSummary().GetAsyncBlocked())
+		require.Contains(t, c.GetSummary().GetAdvice(), "Stores have moved")
 		c.SubmitForce(c.FindLeader(0))
 		c.WaitUntil("the admission", 10*time.Second, moved[0].GetNode().IsServing)
 		c.WaitUntilSettled()
-		runSyncWrite(c, t)
+		syncID := runSyncWrite(c, t)
+		startOriginals(c, restorations)
+		requireNamedState(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName}, syncID)
 	})
+}
+
+// startOriginals destroys the primary site and the copies of the secondary site, and starts the originals.
+func startOriginals(c *sim.Cluster, restorations []func() sim.Backup) {
+	c.DestroySite(simtest.East)
+	for _, restoreOriginal := range restorations {
+		restoreOriginal()
+	}
+	c.RunFor(2 * sim.MaxRetransmissionTime)
+	sim.MakeGroupStart(c.GetSite(simtest.West))()
+	c.RunFor(time.Second)
+}
+
+// A restart that finds its watermark is no move, so neither is the next reboot. A copy of that directory still is one.
+func TestRebootAfterAddressChangeIsNoMove(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, makePolicyOptions(topology.AsyncManual), func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		nodes := c.GetSiteNodes(simtest.West)
+		for _, p := range nodes {
+			p.Kill()
+			p.LocationID += 100
+			p.Start()
+			c.RunFor(2 * time.Second)
+		}
+		for _, interrupt := range []func(*sim.Process){(*sim.Process).CutPower, (*sim.Process).Kill, (*sim.Process).CutPower} {
+			for _, p := range nodes {
+				interrupt(p)
+			}
+			sim.MakeGroupStart(nodes)()
+			c.RunFor(10 * time.Second)
+			require.True(t, nodes[0].GetNode().IsServing() && nodes[1].GetNode().IsServing())
+			require.Equal(t, base.InitialStateID, runSyncWrite(c, t))
+		}
+		for _, p := range nodes {
+			p.MoveDirectory()
+		}
+		sim.MakeGroupStart(nodes)()
+		c.RunFor(10 * time.Second)
+		require.False(t, nodes[0].GetNode().IsServing() || nodes[1].GetNode().IsServing())
+	})
+}
+
+func makeVersion5Options() sim.Options {
+	options := makePolicyOptions(topology.AsyncAutomatic)
+	options.Versions = version.Range{Min: version.V5, Max: version.V5}
+	return options
+}
+
+// Cluster version 5 records no move, so the copies finalize the upgrade and acknowledge writes in the state of their originals.
+func TestPromotionDistrustsOriginalsOfMoveBeforeFinalization(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, makeVersion5Options(), func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		for _, p := range c.Processes {
+			p.Kill()
+			p.Versions = version.GetSupported()
+		}
+		var restorations []func() sim.Backup
+		for _, p := range c.GetSite(simtest.West) {
+			restorations = append(restorations, p.MoveDirectory())
+		}
+		sim.MakeGroupStart(c.Processes)()
+		c.RunFor(3 * time.Second)
+		c.RunAdmin(&twinkvv1.FinalizeUpgradeRequest{})
+		c.RunFor(time.Second)
+		syncID := runSyncWrite(c, t)
+		require.Equal(t, base.InitialStateID, syncID)
+		startOriginals(c, restorations)
+		require.Len(t, requireNamedState(c, t, makeStateEvidence(syncID), syncID).RestartedNodes, 2)
+	})
+}
+
+// No copy can run after the fence, and the site cannot have moved while half of it ran.
+func TestUpgradeOfSurvivorsReportsNoLossInSync(t *testing.T) {
+	t.Parallel()
+	for name, isFencedFirst := range map[string]bool{"at once after the fence": true, "rolling before the fence": false} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunScenario(t, makeVersion5Options(), func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				simtest.RequireSyncWrite(c, t)
+				c.DestroySite(simtest.East)
+				if isFencedFirst {
+					_, err := promotion.FencePrimary(c.NewCoordinator(nil), makeStateEvidence(1))
+					require.NoError(t, err)
+				}
+				for _, p := range c.GetSite(simtest.West) {
+					p.Versions = version.GetSupported()
+				}
+				restartSecondarySite(c, !isFencedFirst)
+				require.Equal(t, verdict.NoDataLoss, planPromotion(c, t, makeStateEvidence(1), false).Verdict)
+			})
+		})
+	}
+}
+
+// restartSecondarySite stops each process for 3 s.
+func restartSecondarySite(c *sim.Cluster, isRolling bool) {
+	processes := c.GetSite(simtest.West)
+	groupSize := len(processes)
+	if isRolling {
+		groupSize = 1
+	}
+	for group := range slices.Chunk(processes, groupSize) {
+		for _, p := range group {
+			p.Kill()
+		}
+		c.RunFor(3 * time.Second)
+		for _, p := range group {
+			p.Start()
+		}
+	}
+	c.RunFor(time.Second)
 }
 
 // A primary node with a verified disk was stopped while the copies ran, so it has not seen them.
@@ -121,13 +239,7 @@ func TestLimitCloneOfMachineCountsAsReboot(t *testing.T) {
 		}
 		sim.MakeGroupStart(c.GetSite(simtest.West))()
 		syncID := runSyncWrite(c, t)
-		c.DestroySite(simtest.East)
-		for _, restoreOriginal := range restorations {
-			restoreOriginal()
-		}
-		c.RunFor(2 * sim.MaxRetransmissionTime)
-		sim.MakeGroupStart(c.GetSite(simtest.West))()
-		c.RunFor(time.Second)
+		startOriginals(c, restorations)
 		report := planPromotion(c, t, makeStateEvidence(syncID), false)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, verdict.PossibleDataLoss, report.Verdict) })
 	})
@@ -234,25 +346,28 @@ func planPromotion(c *sim.Cluster, t *testing.T, evidence promotion.FenceOptions
 }
 
 // No copy can have run without an async state, so the evidence against that state also covers the time of the stop.
+// The manual policy is such evidence only after a rolling restart; see TestMoveOfSiteUnderManualPolicyNeedsForcedAsync.
 func TestRestartedSurvivorsReportNoLossInSync(t *testing.T) {
 	t.Parallel()
-	for name, policy := range map[string]topology.AsyncPolicy{"automatic": topology.AsyncAutomatic, "manual": topology.AsyncManual} {
+	for name, test := range map[string]struct {
+		policy              topology.AsyncPolicy
+		isRolling, isProven bool
+	}{
+		"automatic": {topology.AsyncAutomatic, false, false}, "automatic and rolling": {topology.AsyncAutomatic, true, false},
+		"manual": {topology.AsyncManual, false, false}, "manual and rolling": {topology.AsyncManual, true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
-			simtest.RunScenario(t, makePolicyOptions(policy), func(c *sim.Cluster) {
+			simtest.RunScenario(t, makePolicyOptions(test.policy), func(c *sim.Cluster) {
 				c.WaitUntilSettled()
-				isManual := policy == topology.AsyncManual
 				simtest.RequireSyncWrite(c, t)
 				c.RunFor(time.Second)
 				byStopTime := c.DestroySite(simtest.East)
-				for _, p := range c.GetSite(simtest.West) {
-					p.Kill()
-				}
-				c.RunFor(3 * time.Second)
-				sim.MakeGroupStart(c.GetSite(simtest.West))()
-				c.RunFor(time.Second)
+				restartSecondarySite(c, test.isRolling)
 				withoutEvidence := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName}, false)
-				require.Equal(t, isManual, withoutEvidence.Verdict == verdict.NoDataLoss)
-				require.Equal(t, !isManual, withoutEvidence.LaterStatesPossiblyMissing)
+				require.Equal(t, test.isProven, withoutEvidence.Verdict == verdict.NoDataLoss)
+				require.Equal(t, !test.isProven, withoutEvidence.LaterStatesPossiblyMissing)
+				withIntactDisks := planPromotion(c, t, promotion.FenceOptions{ClusterName: sim.ClusterName}, true)
+				require.Equal(t, test.policy == topology.AsyncManual, withIntactDisks.Verdict == verdict.NoDataLoss)
 				for _, evidence := range []promotion.FenceOptions{byStopTime, makeStateEvidence(1)} {
 					report := planPromotion(c, t, evidence, false)
 					require.Equal(t, verdict.NoDataLoss, report.Verdict)
