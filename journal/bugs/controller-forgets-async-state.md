@@ -18,7 +18,7 @@ primary replicas of some shard are silent. A controller or a node on an empty di
 Its group shows state 2 at once and passes through it, so that state continues instead of starting twice. No wait is needed in async.
 
 It costs the controllers after four faults: one is down, another has restarted since, and a shard has lost both primary replicas. The other shards then have no mode switch, and after a reboot no admission, until that command.
-The command needs half of the primary nodes, or one of them and most secondary ones.
+The command needs half of the primary nodes, or one of them and most secondary ones. So the wait [also ends](witness-wait-has-no-exit.md) once all three run on empty disks.
 
 **Open.** One node suffices to acknowledge a write in state 2, if its follower stored the entry before the switch and heard nothing of the switch until that node died. That write survives, but its ID is used again.
 A leader and its third voter can hide a state likewise. [Limits](../design/limits.md#attempts-that-failed) has the attempt to wait for every primary replica.

@@ -41,9 +41,10 @@ func (r *Replica) ObserveNodeFrame(header *wire.Header, report *controlpb.Report
 		return nil
 	}
 	r.nodeEvidence.hasFrame = true
-	if header.From.GetStoreSerial() >= node.StoreSerial {
+	if serial := header.From.GetStoreSerial(); serial == 0 || serial >= node.StoreSerial {
 		contact := r.nodeContacts[node.ID]
 		contact.RecordMessage(r.now)
+		contact.isDiskEmpty = serial == 0
 		r.nodeContacts[node.ID] = contact
 	}
 	if node.Site != r.options.Self.Site {

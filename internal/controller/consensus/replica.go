@@ -19,7 +19,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
-	"github.com/puvela/twinkv/internal/protocol/liveness"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/disk"
 )
@@ -89,8 +88,7 @@ type Replica struct {
 	// hasLoggedWitnessWait is the last result of waitsForWitness.
 	hasLoggedWitnessWait bool
 
-	// nodeContacts has the last frame from the current store of each storage node.
-	nodeContacts map[base.NodeID]liveness.Contact
+	nodeContacts map[base.NodeID]nodeContact
 	nodeEvidence NodeEvidence
 	rounds       receivedRounds
 	bootstrap    bootstrapState
@@ -103,7 +101,7 @@ func Open(environment env.Environment, directory disk.FS, host Host, options Opt
 	r := &Replica{
 		environment: environment, host: host, options: options, logger: options.Logger, now: now,
 		incarnation:  base.IncarnationID(environment.GetRandom().Uint64() | 1),
-		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)}, nodeContacts: map[base.NodeID]liveness.Contact{},
+		nodeEvidence: NodeEvidence{RemoteContact: now.Add(-time.Hour)}, nodeContacts: map[base.NodeID]nodeContact{},
 		// An earlier process may have acknowledged a lease round just before this one started.
 		rounds:    receivedRounds{lastGrant: now},
 		mtu:       mtuState{retries: map[base.NodeID]retryPeriod{}},

@@ -106,7 +106,7 @@ func assessStaleStatus(status *twinkvv1.Status) (headline, advice string) {
 			"Storage nodes of %[1]s are running and may be acknowledging writes. "+
 				"If no leader is elected within a few seconds, restart or reconnect the controllers of %[1]s. "+
 				"If most of their disks are lost, start them empty and run `twinkv dr recover-controllers --confirm-controllers-lost %[2]s`. "+
-				"Run it too if one controller and both primary replicas of a shard are lost, because the others wait for them.",
+				"If one controller and both primary replicas of a shard are lost, the others wait for them: run it too, or start all three empty.",
 			status.PrimarySite, status.ClusterName)
 	}
 	if !hasPrimaryNode(HealthDown) { // A node watches no peer until it is admitted.

@@ -192,6 +192,41 @@ func TestRolledBackControllerWaitsForWitness(t *testing.T) {
 	}
 }
 
+// No primary node has an admitted disk that could forward `dr recover-controllers`, so the wait must end without it.
+func TestWaitForWitnessEndsOnceAllHaveEmptyDisks(t *testing.T) {
+	for lastIndex, name := range []string{"the controller is last", "the leader is last", "the follower is last"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				simtest.RunPuts(c, 3)
+				c.AllowsRebuilds = true
+				holder, layout := c.GetControllerLeader(), c.GetLayout(0)
+				followers := slices.DeleteFunc(simtest.ListSiteControllers(c, simtest.East), func(p *sim.Process) bool { return p == holder })
+				holder.HoldDown()
+				deadNodes := simtest.HoldDownNodes(layout[:2]...)
+				simtest.CutPowerOfAll(followers)
+				c.RunFor(2 * sim.MaxRetransmissionTime)
+				sim.MakeGroupStart(followers)()
+				lost := []*sim.Process{holder, layout[0], layout[1]}
+				for index, p := range lost {
+					p.WipeDisk()
+					if index != lastIndex {
+						simtest.Release(p)
+					}
+				}
+				c.RunFor(15 * time.Second)
+				require.Same(t, holder, c.GetControllerLeader(), "a possible witness is silent")
+				simtest.Release(lost[lastIndex])
+				c.WaitUntil("another leader", time.Minute, func() bool { return c.GetControllerLeader() != holder })
+				c.RunFor(5 * time.Second)
+				require.True(t, simtest.RecoverShards(c, t, deadNodes).Complete)
+				c.RunOperations(time.Minute, c.NewPut(0, 0))
+			})
+		})
+	}
+}
+
 // Only the shard's leader learns of state 2, and answers a write that its follower has stored before. That write survives.
 func TestKnownIssueAsyncStateOfOneNodeIsForgotten(t *testing.T) {
 	t.Parallel()
