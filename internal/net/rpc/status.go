@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -56,6 +57,16 @@ func isMoreRecent(a, b *twinkvv1.Status) bool {
 	if a.Generation == b.Generation && a.Stale != b.Stale {
 		return b.Stale
 	}
+	// A primary node that awaits its admission sends no heartbeats, so the secondary site reports it as down.
+	if a.Generation == b.Generation && a.Stale && !a.Fenced && !b.Fenced && isFromPrimarySite(a) != isFromPrimarySite(b) {
+		return isFromPrimarySite(a)
+	}
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.StateId, b.StateId),
 		a.ObservedAt.AsTime().Compare(b.ObservedAt.AsTime())) > 0
+}
+
+func isFromPrimarySite(status *twinkvv1.Status) bool {
+	return slices.ContainsFunc(status.Nodes, func(node *twinkvv1.NodeStatus) bool {
+		return node.Name == status.Source && node.Site == status.PrimarySite
+	})
 }
