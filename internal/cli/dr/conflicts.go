@@ -159,7 +159,7 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	}
 	warnIfUnrecorded(command, recordConflicts(flags.Globals, command, list, fmt.Sprintf("resolved %d of %d conflicts with --%s: %s", len(items)-failureCount, len(items), verb, reason)))
 	if err == nil {
-		defer makeCurrentStepsPrinter(flags.Globals)(command, nil)
+		defer flags.printCurrentSteps(command)
 	}
 	if err == nil && failureCount > 0 {
 		err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed,

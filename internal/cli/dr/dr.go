@@ -48,6 +48,8 @@ type coordinatorFlags struct {
 	*cmdutil.Globals
 	operator     string
 	probeTimeout time.Duration
+	// isPlanMissing is set once readPlanOrMembership has found no plan.
+	isPlanMissing bool
 }
 
 func addCoordinatorFlags(command *cobra.Command, globals *cmdutil.Globals) *coordinatorFlags {

@@ -154,14 +154,21 @@ func formatAction(command *cobra.Command, action nextstep.Action, arguments ...s
 	return formatCommandLine(command, append(strings.Fields(string(action)), arguments...)...)
 }
 
+func listEncryptionFlags(command *cobra.Command) []string {
+	return listChangedFlags(command, func(name string) bool { return name == cmdutil.EncryptFlag })
+}
+
+func formatExportStep(command *cobra.Command, step nextstep.Step, flags []string) nextStep {
+	return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
+		fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > %s`, formatAction(command, step.Action, flags...), step.GetExportName())}
+}
+
 // formatStep uses a shell variable for each operand that only the operator knows.
 func formatStep(command *cobra.Command, step nextstep.Step, clusterName, exportPath string) nextStep {
-	encryption := listChangedFlags(command, func(name string) bool { return name == cmdutil.EncryptFlag })
-	operands := step.ListOperands(clusterName)
+	encryption, operands := listEncryptionFlags(command), step.ListOperands(clusterName)
 	switch step.Action {
 	case nextstep.Export:
-		return nextStep{step.Description + "; first set the Bash array OLD_DATA_DIRECTORIES to their data directories",
-			fmt.Sprintf(`%s "${OLD_DATA_DIRECTORIES[@]:?}" > %s`, formatAction(command, step.Action, encryption...), step.GetExportName())}
+		return formatExportStep(command, step, encryption)
 	case nextstep.ExportRemoved:
 		return nextStep{step.Description, formatAction(command, step.Action, append(encryption, operands...)...)}
 	case nextstep.Apply:
@@ -241,6 +248,27 @@ func makeStepPrinter(globals *cmdutil.Globals, listSteps func(*cobra.Command, *t
 		current, _, _ := globals.FetchStatus(command.Context())
 		printNextSteps(command, listSteps(command, current)...)
 	}
+}
+
+// printCurrentSteps prints the advice of the resulting status, after a command that has called readPlanOrMembership.
+func (f *coordinatorFlags) printCurrentSteps(command *cobra.Command) {
+	listSteps := listRecoverySteps
+	if f.isPlanMissing {
+		listSteps = listStepsWithoutPlan
+	}
+	makeStepPrinter(f.Globals, listSteps)(command, nil)
+}
+
+// listStepsWithoutPlan is listRecoverySteps for a promotion whose plan is lost. The cluster records no export of it, and so keeps advising one.
+func listStepsWithoutPlan(command *cobra.Command, current *twinkvv1.Status) []nextStep {
+	steps := listRecoverySteps(command, current)
+	for index, step := range nextstep.ListSteps(current) {
+		if step.Action == nextstep.Export {
+			step.Description = "only if you have not exported every disk yet, " + step.Description
+			steps[index] = formatExportStep(command, step, append(listEncryptionFlags(command), "--allow-missing-plan"))
+		}
+	}
+	return steps
 }
 
 // makeCurrentStepsPrinter returns the PostRun that prints the advice of the resulting status.

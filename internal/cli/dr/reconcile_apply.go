@@ -134,7 +134,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 			defer printNextSteps(command, makeStepAfterDryRun(command))
 		} else if err == nil {
 			warnIfUnrecorded(command, recordApply(flags, command, files, summary, plan, current))
-			defer makeCurrentStepsPrinter(globals)(command, paths)
+			defer flags.printCurrentSteps(command)
 		}
 		if err == nil && len(summary.Conflicts) > 0 {
 			err = cmdutil.AttachExitCode(cmdutil.ExitConditionFailed, fmt.Errorf("%d transactions have a conflict", len(summary.Conflicts)))
@@ -150,6 +150,7 @@ func (f *coordinatorFlags) readPlanOrMembership(command *cobra.Command) (*failov
 		return nil, nil, err
 	}
 	plan, err := coordinator.ReadPlanOrMembership()
+	f.isPlanMissing = err == nil && plan.Choices == nil
 	return coordinator, plan, explainRecoveryError(err)
 }
 
