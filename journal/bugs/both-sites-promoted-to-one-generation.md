@@ -41,4 +41,4 @@ A slower rate lets the first generation overtake the clock. The change was withd
 
 **Tests.** `TestObservedGenerationRefusesRecoveryAfterRestart`, `TestFenceInSwitchoverRequiresNoPromotionConfirmation`, `TestLaterPromotionToSameGenerationFencesEarlierOne`
 and, for the second fix, `TestArbiterRefusesSecondPromotion`, `TestPrimaryIsNotPromotableUnlessSecondaryKnows`, `TestFenceRequiresConfirmationWhilePrimaryKeepsItsSet` and
-`TestPromotionsOfBothSitesShareNoStateIDOrVersion`. `TestLimitSecondPromotionLowersStateID` shows the limit.
+`TestPromotionsOfBothSitesShareNoStateIDOrVersion`. `TestLimitSecondPromotionIsAccepted` shows the limit, and `TestKnownIssueSecondPromotionLowersStateID` the lower IDs.

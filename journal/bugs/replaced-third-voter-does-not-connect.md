@@ -17,7 +17,7 @@ Entries cannot be applied without those before them, so no recovery can use such
 
 **Elsewhere.** A third voter beside a secondary voter is unchanged, because that voter has the data and follows the log.
 
-**Tests.** `TestRecoveryKeepsOutageWritesAfterLogGap`, `TestThirdVoterWithoutLogGapCopiesNoData` and `TestLimitRecoveryDropsLogOfThirdVoterWithoutCopy`.
+**Tests.** `TestRecoveryKeepsOutageWritesAfterLogGap`, `TestThirdVoterWithoutLogGapCopiesNoData` and `TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy`.
 Three tests of a log-only replica at the archive limit, and `runWithUnassignedLeader` for its second third voter, now run with a tenth of the disk free, so that it stays log-only. Their checks are unchanged.
 `TestThirdVoterCopiesDataAtArchiveLimit` bounds the archive and the log with the copy.
 

@@ -13,7 +13,7 @@ checked them by reading, and looked for a third action or an earlier decision th
 
 ## Arguments
 
-These arguments are model-labelled. Each must hold for every design with exactly two sites, automatic async and a bounded stall, including one that decides earlier or gives up availability.
+These arguments are model-labelled. Each must hold for every design with exactly two sites, automatic async and a bounded stall, including one that decides earlier or gives up availability. [Three of them fail](#a-check-of-these-arguments) in whole or in part.
 
 ### An old primary site that still runs
 
@@ -52,10 +52,20 @@ The refusal changes nothing, and `--allow-partial-transactions` overrides it.
 
 ### A retired majority of the nodes
 
-[The three histories](serving-lease.md#what-no-design-avoids) show that nodes which serve without controllers depend on the operator's statement that they are dead. `dr recover` refuses without `--confirm-powered-off`, so the case needs a false one.
+[The three histories](serving-lease.md#what-no-design-avoids) show that nodes which serve without controllers depend on the operator's statement that they are dead. `dr recover` refuses without `--confirm-powered-off`, so the limit needs a false one.
 
 The earlier decision is a lease from the controllers alone. It does not end the case: a partition that hides most storage nodes can hide most controllers too, and `dr recover-controllers` then takes the same statement about those.
 Without any such command, the loss of two controllers would end the cluster. With a lease from the secondary site, a link cut would stop the primary site.
+
+## A check of these arguments
+
+A model-run independent test checked them. The check is model-labelled. Three do not hold as written, and their avoidable parts are [known issues](../../README.md#known-issues).
+
+| Argument | Result | Test |
+|---|---|---|
+| A third voter's log with a gap | It does not hold. It assumes a copy of all data, and a copy of only the missing entries or of the changed keys was not tried | `TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy` |
+| A retired majority of the nodes | It holds only for a false confirmation. Behind a firewall that resets connections none is needed, because `omitStoppedNodes` trusts closed ports. The command could require it there too | `TestKnownIssueConnectionResetsRetireRunningNodes` |
+| Two promotions from one switchover | It holds for the missing writes, but not for the lower IDs: a clock would order two sequential promotions | `TestKnownIssueSecondPromotionLowersStateID` |
 
 ## Attempts that failed
 

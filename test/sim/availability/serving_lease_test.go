@@ -54,8 +54,11 @@ func startAsyncMaintenance(c *sim.Cluster) {
 // recoverBesideIsolatedNodes separates the nodes from all other servers and from the operator, who retires them at once.
 // It reports whether one of them then answers a client's get or put.
 func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
+	return recoverWithCoordinator(c, t, c.NewCoordinator(nil), isolated, confirmPoweredOff)
+}
+
+func recoverWithCoordinator(c *sim.Cluster, t *testing.T, coordinator *failover.Coordinator, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
 	isolateProcesses(c, isolated)
-	coordinator := c.NewCoordinator(nil)
 	coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
 	var names []string
 	for _, p := range isolated {
@@ -129,6 +132,24 @@ func TestLimitRetiredMajorityOfNodesServes(t *testing.T) {
 		require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
 		isServed, err := recoverBesideIsolatedNodes(c, t, isolated, sim.ClusterName)
 		require.NoError(t, err)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
+	})
+}
+
+// A firewall resets the operator's connections, so the ports of running nodes count as closed, and no confirmation is required.
+func TestKnownIssueConnectionResetsRetireRunningNodes(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		startAsyncMaintenance(c)
+		layout := c.GetLayout(0)
+		isolated := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool { return p == layout[2] || p == layout[3] })
+		coordinator := c.NewCoordinator(nil)
+		coordinator.IsPortClosed = func(node topology.Node) bool { return slices.Contains(isolated, c.GetProcess(node.ID)) }
+		isServed, err := recoverWithCoordinator(c, t, coordinator, isolated, "")
+		if err != nil {
+			require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
+		}
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
 	})
 }

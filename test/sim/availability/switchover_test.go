@@ -204,6 +204,29 @@ func TestKnownIssueLinkCutDuringSwitchoverFailsWrites(t *testing.T) {
 	})
 }
 
+// The leaders get the exchanged layouts before they detect the failure, and move a vote from an east replica to a dead learner.
+func TestKnownIssueSwitchoverGivesDeadLearnerVote(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		layout := c.GetLayout(0)
+		failedNodes := layout[topology.SlotSecondaryVoter:]
+		simtest.StartSwitchoverToWest(c)
+		isLearner := func() bool { return layout[0].GetGroup(0).GetConfig().FindNode(layout[3].Spec.ID).IsLearner() }
+		c.WaitUntil("the exchange of the layout", time.Minute, func() bool { return c.GetLayout(0) != layout })
+		require.True(t, isLearner())
+		simtest.HoldDownNodes(failedNodes...)
+		c.RunFor(20 * time.Second)
+		isServed := isServedByAnyNode(c, func() *sim.Operation { return c.NewPut(0, 0) })
+		require.Equal(t, isServed, isLearner())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "both east replicas of shard 0 are intact") })
+		for _, p := range failedNodes {
+			simtest.Release(p)
+		}
+		c.RunOperations(time.Minute, c.NewPut(0, 0))
+	})
+}
+
 // The cuts span the handovers of the controllers and of the shard. Whichever majorities a cut separates, either site
 // continues by itself or after its promotion, which loses no write.
 func TestEitherSiteContinuesAfterLinkCutDuringSwitchover(t *testing.T) {

@@ -152,7 +152,7 @@ func TestRecoveryRefusesToDeleteLogOfThirdVoter(t *testing.T) {
 	})
 }
 
-func TestLimitRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
+func TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy(t *testing.T) {
 	err := recoverAfterLogGap(t, replaceThirdVoterWithoutCopy, func(c *sim.Cluster, deadNodes []string) {
 		options := c.MakeRecoverOptions(deadNodes...)
 		options.ConfirmDataLoss = sim.ClusterName

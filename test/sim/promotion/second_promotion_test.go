@@ -155,13 +155,23 @@ func TestPromotionsOfBothSitesShareNoStateIDOrVersion(t *testing.T) {
 	}
 }
 
-// East has the same disks whether or not west was promoted, and west likewise. So one of the two orders has a lower second ID.
-func TestLimitSecondPromotionLowersStateID(t *testing.T) {
+// East has the same disks whether or not west was promoted, and west likewise. The IDs use no clock, so one of the two orders has a lower second ID.
+func TestKnownIssueSecondPromotionLowersStateID(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
 		first, _ := promoteBeforeLoss(c, simtest.East)
 		second := planSecondPromotion(c, t, true)
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, second.Report.StateId, first.StateId) })
+	})
+}
+
+// Without an arbiter, nothing tells the second site that the first has acknowledged writes after its own promotion.
+func TestLimitSecondPromotionIsAccepted(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 3}, func(c *sim.Cluster) {
+		first, _ := promoteBeforeLoss(c, simtest.East)
+		second := planSecondPromotion(c, t, true)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, first.Generation, second.Report.Generation) })
 	})
 }
 
