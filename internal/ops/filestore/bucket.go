@@ -27,8 +27,10 @@ const (
 	partSize = 8 << 20
 	// maxAttemptCount bounds the attempts of a conditional write that conflicts with others.
 	maxAttemptCount = 10
-	// removalTimeout bounds RemoveFiles.
-	removalTimeout = 5 * time.Minute
+	// cleanupTimeout bounds a ListFiles or RemoveFiles after the directory's context has ended. cleanupRetryTimeout then replaces
+	// the retry timeout, so that an outage does not delay the exit after a signal.
+	cleanupTimeout      = 30 * time.Second
+	cleanupRetryTimeout = 2 * time.Second
 )
 
 // bucketDirectory implements Directory.
@@ -69,13 +71,25 @@ func openBucket(ctx context.Context, location string) (*bucketDirectory, error) 
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL=%.100q: %w", text, err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack.")) // The library's default would change the host of an AWS endpoint.
+	if isAccelerated(endpoint) {
+		client.SetS3TransferAccelerate(endpoint.Host)
+	}
 	return &bucketDirectory{context: ctx, client: minio.Core{Client: client}, bucket: bucket, prefix: prefix}, nil
 }
 
 // chooseRegion never returns an empty region, for which the library would ask the server for the bucket's location. The region of
 // an AWS endpoint takes precedence, because the library sends its requests to the host of the region.
 func chooseRegion(endpoint *url.URL) string {
-	return cmp.Or(s3utils.GetRegionFromURL(*endpoint), os.Getenv("AWS_REGION"), "us-east-1")
+	hostRegion := s3utils.GetRegionFromURL(*endpoint)
+	if isAccelerated(endpoint) {
+		hostRegion = ""
+	}
+	return cmp.Or(hostRegion, os.Getenv("AWS_REGION"), "us-east-1")
+}
+
+// isAccelerated reports whether endpoint is that of AWS's transfer acceleration, whose name the library parses as a region.
+func isAccelerated(endpoint *url.URL) bool {
+	return strings.TrimSuffix(s3utils.GetRegionFromURL(*endpoint), ".dualstack") == "accelerate"
 }
 
 func (d *bucketDirectory) GetPath() string {
@@ -126,12 +140,31 @@ func (d *bucketDirectory) iterateEntries(yield func(Entry, error) bool) {
 	}
 }
 
-func (d *bucketDirectory) ListFiles() (names []string, _ error) {
-	uncanceled := *d // The cleanup after an interruption needs the list.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(d.context), removalTimeout)
+// runCleanupStep runs an idempotent step that the cleanup after an interruption needs. If d.context ends before step succeeds,
+// step runs again on a copy of d with the cleanup's timeouts.
+func (d *bucketDirectory) runCleanupStep(step func(*bucketDirectory) error) error {
+	if d.context.Err() == nil {
+		if err := step(d); err == nil || d.context.Err() == nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(d.context), cleanupTimeout)
 	defer cancel()
-	uncanceled.context = ctx
-	for entry, err := range uncanceled.iterateEntries {
+	uncanceled := *d
+	uncanceled.context = WithRetryTimeout(ctx, cleanupRetryTimeout)
+	return step(&uncanceled)
+}
+
+func (d *bucketDirectory) ListFiles() (names []string, err error) {
+	err = d.runCleanupStep(func(d *bucketDirectory) (err error) {
+		names, err = d.listObjects()
+		return err
+	})
+	return names, err
+}
+
+func (d *bucketDirectory) listObjects() (names []string, _ error) {
+	for entry, err := range d.iterateEntries {
 		if err != nil {
 			return nil, err
 		}
@@ -286,14 +319,16 @@ func (d *bucketDirectory) tryAppend(name string, makeSuffix func([]byte) ([]byte
 }
 
 func (d *bucketDirectory) RemoveFiles(names ...string) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(d.context), removalTimeout)
-	defer cancel()
+	return d.runCleanupStep(func(d *bucketDirectory) error { return d.removeObjects(names) })
+}
+
+func (d *bucketDirectory) removeObjects(names []string) error {
 	objects := func(yield func(minio.ObjectInfo) bool) {
 		for index := 0; index < len(names) && yield(minio.ObjectInfo{Key: d.prefix + names[index]}); index++ {
 		}
 	}
-	return d.classifyError("", repeatRequest(ctx, func() error {
-		results, err := d.client.RemoveObjectsWithIter(ctx, d.bucket, objects, minio.RemoveObjectsOptions{})
+	return d.classifyError("", repeatRequest(d.context, func() error {
+		results, err := d.client.RemoveObjectsWithIter(d.context, d.bucket, objects, minio.RemoveObjectsOptions{})
 		if err != nil {
 			return err
 		}
@@ -302,6 +337,6 @@ func (d *bucketDirectory) RemoveFiles(names ...string) error {
 				return fmt.Errorf("delete %s: %w", path.Base(result.ObjectName), result.Err)
 			}
 		}
-		return ctx.Err()
+		return d.context.Err()
 	}))
 }

@@ -65,7 +65,8 @@ func TestStalledDownloadContinues(t *testing.T) {
 		content, err := ReadFile(directory, "manifest.json")
 		require.NoError(t, err)
 		require.Equal(t, "abcdef", string(content))
-		require.InDelta(t, stallTimeout, time.Since(start), float64(time.Second))
+		const firstRetryDelay = 50 * time.Millisecond
+		require.Equal(t, stallTimeout+firstRetryDelay, time.Since(start))
 	})
 }
 
@@ -115,6 +116,33 @@ func TestThrottledUploadIsRepeatedForRetryTimeout(t *testing.T) {
 	})
 }
 
+func TestCancellationShortensRetriesOfCleanup(t *testing.T) {
+	var isAvailable atomic.Bool
+	runWithMockBucket(t, func(request *http.Request, connection io.Writer) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if body := "<DeleteResult></DeleteResult>"; isAvailable.Load() {
+			writeResponse(connection, http.StatusOK, len(body), body)
+		} else {
+			writeResponse(connection, http.StatusServiceUnavailable, 0, "")
+		}
+	}, func(t *testing.T, _ Directory) {
+		const cancellationDelay = 10 * time.Minute
+		ctx, cancel := context.WithCancel(WithRetryTimeout(t.Context(), time.Hour))
+		defer time.AfterFunc(cancellationDelay, cancel).Stop()
+		directory, err := OpenForWriting(ctx, "s3://backups/full")
+		require.NoError(t, err)
+		start := time.Now()
+		require.ErrorIs(t, directory.RemoveFiles("shard"), ErrUnavailable)
+		require.WithinRange(t, time.Now(), start.Add(cancellationDelay), start.Add(cancellationDelay+4*time.Second))
+		start = time.Now()
+		_, err = directory.ListFiles()
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Less(t, time.Since(start), 4*time.Second)
+		time.AfterFunc(time.Second, func() { isAvailable.Store(true) })
+		require.NoError(t, directory.RemoveFiles("shard"))
+	})
+}
+
 func TestPermanentRefusalIsNotRepeated(t *testing.T) {
 	var requestCount atomic.Int64
 	runWithMockBucket(t, func(_ *http.Request, connection io.Writer) {
@@ -161,6 +189,8 @@ func TestRequestsGoToHostOfEndpoint(t *testing.T) {
 		{"s3.eu-west-1.amazonaws.com", "eu-north-1", "s3.eu-west-1.amazonaws.com", "eu-west-1"},
 		{"s3.dualstack.eu-west-1.amazonaws.com", "", "s3.dualstack.eu-west-1.amazonaws.com", "eu-west-1"},
 		{"s3.amazonaws.com", "eu-north-1", "s3.eu-north-1.amazonaws.com", "eu-north-1"},
+		{"s3-accelerate.amazonaws.com", "eu-north-1", "s3-accelerate.amazonaws.com", "eu-north-1"},
+		{"s3-accelerate.dualstack.amazonaws.com", "", "s3-accelerate.dualstack.amazonaws.com", "us-east-1"},
 	} {
 		t.Setenv("AWS_ENDPOINT_URL_S3", "https://"+test.host)
 		t.Setenv("AWS_REGION", test.region)
