@@ -35,7 +35,12 @@ public final class CommandDriver {
       transaction = verb.equals("repeat") ? transaction : makeTransaction(verb, key);
       String result = "ok applied";
       try {
-        client.commit(transaction);
+        if (verb.equals("get")) {
+          client.get(key.getBytes(UTF_8));
+          result = "ok " + client.getHighestStateId();
+        } else {
+          client.commit(transaction);
+        }
       } catch (TwinkvException error) {
         result = error.getCode() + " " + error.getDetails().get("outcome").getAsString();
       }

@@ -2,7 +2,8 @@
 
 The arguments are a directory with the TLS files of "ledger" or "", the retry timeout in seconds, and the endpoints. Each line of the input is
 VERB KEY, and commits a transaction that adds 1 to KEY. The verbs are add, add-in-both-sites, put-oversized, and repeat for the previous
-transaction. Each line of the output is CODE OUTCOME RETRY_COUNT.
+transaction. Each line of the output is CODE OUTCOME RETRY_COUNT. Python and Java also have the verb get, whose success has the
+highest state ID as its OUTCOME.
 """
 
 import contextlib
@@ -43,8 +44,8 @@ def serve_commands(directory: str, retry_timeout: str, *endpoints: str) -> None:
         for index in range(20 if verb == "put-oversized" else 0):
             transaction.put(f"{key}{index}", bytes(1_000_000))
         try:
-            client.commit(transaction)
-            print("ok applied", len(retries), flush=True)
+            client.get(key) if verb == "get" else client.commit(transaction)
+            print("ok", client.highest_state_id if verb == "get" else "applied", len(retries), flush=True)
         except TwinkvError as error:
             print(error.code, error.details["outcome"], len(retries), flush=True)
         retries.clear()

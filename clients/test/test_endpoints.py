@@ -1,5 +1,6 @@
 """Tests which of several mock servers the Python and Java clients call, and which of them they trust."""
 
+import itertools
 import json
 import ssl
 import subprocess
@@ -13,7 +14,11 @@ from pathlib import Path
 from drivers import start_driver
 
 LANGUAGES = "python", "java"
-ACKNOWLEDGMENT = {"version": 1, "state_id": 1, "mode": "async", "both_sites": False}
+ACKNOWLEDGMENT = {"version": 1, "mode": "async", "both_sites": False}
+CERTIFICATE_UNITS = {
+    "ledger": "/OU=write", "node": "/OU=node", "arbiter": "/OU=arbiter", "revoked": "/OU=node", "chained": "/OU=node",
+    "prefixed": "/OU=operator+OU=prefix:a", "balancer": "", "department": "/OU=Networking",
+}
 AUTHORITY_CONFIG = """
 [ca]
 default_ca = authority
@@ -38,13 +43,22 @@ class Handler(BaseHTTPRequestHandler):
     def send_refusal(self, status, code, outcome="not-applied"):
         self.send_document(status, {"code": code, "outcome": outcome})
 
+    def is_for_other_cluster(self):
+        return self.headers["If-Twinkv-Cluster-Id"] not in (None, self.server.cluster_id)
+
     def do_GET(self):
+        if self.server.is_down:
+            return None
+        if self.is_for_other_cluster():
+            return self.send_refusal(412, "cluster_changed")
         self.server.request_count += 1
-        self.send_refusal((503 if self.server.is_secondary else 200) if self.path == "/readyz" else 404, "not_found")
+        return self.send_refusal((503 if self.server.is_secondary else 200) if self.path == "/readyz" else 404, "not_found")
 
     def do_POST(self):
         server, request = self.server, json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        if self.headers["If-Twinkv-Cluster-Id"] not in (None, server.cluster_id):
+        if server.is_down:
+            return None
+        if self.is_for_other_cluster():
             return self.send_refusal(412, "cluster_changed")
         server.tokens.append(request["if_recovery_token"])
         if server.is_secondary:
@@ -55,7 +69,7 @@ class Handler(BaseHTTPRequestHandler):
         if server.next_cluster:
             (server.cluster_id, server.recovery_token), server.next_cluster = server.next_cluster, None
             return None  # The response is lost.
-        return self.send_document(200, ACKNOWLEDGMENT)
+        return self.send_document(200, ACKNOWLEDGMENT | {"state_id": server.state_id})
 
     def log_message(self, *_):
         pass
@@ -63,6 +77,7 @@ class Handler(BaseHTTPRequestHandler):
 
 class Server(ThreadingHTTPServer):
     is_secondary, request_count, cluster_id, recovery_token, next_cluster = False, 0, "a", 8, None
+    is_down, state_id = False, 1
 
     def handle_error(self, *_):
         """Ignores the clients that refuse the certificate."""
@@ -110,34 +125,83 @@ class SelectionTest(MockTest):
                 self.assertEqual("ok applied", run_command("add")[0])
                 self.assertEqual([8, 7], server.tokens)
 
+    def test_outdated_endpoint_is_skipped(self):
+        """The other cluster has less than half of the endpoints, or the client's own still answers."""
+        for language, cluster_ids, verb in itertools.product(LANGUAGES, ["abaaa", "abba"], ["get", "add"]):
+            servers = [self.start_server(cluster_id=cluster_id, state_id=4 if cluster_id == "a" else 9) for cluster_id in cluster_ids]
+            with self.subTest(language, cluster_ids=cluster_ids, verb=verb), start_driver(language, [server.url for server in servers]) as run_command:
+                self.assertEqual("ok applied", run_command("add")[0])
+                servers[0].is_down = True
+                self.assertEqual(["ok 4" if verb == "get" else "ok applied", "ok 4"], [run_command(verb)[0], run_command("get")[0]])
+                self.assertEqual((0, []), (servers[1].request_count, servers[1].tokens))
+
+    def test_other_cluster_needs_half_of_endpoints(self):
+        for language, (cluster_ids, is_replaced) in itertools.product(LANGUAGES, [("aba", False), ("abab", True)]):
+            servers = [self.start_server(cluster_id=cluster_id, state_id=4 if cluster_id == "a" else 1) for cluster_id in cluster_ids]
+            with self.subTest(language, cluster_ids=cluster_ids), start_driver(language, [server.url for server in servers], retry_timeout=3) as run_command:
+                self.assertEqual("ok applied", run_command("add")[0])
+                for server in servers:
+                    server.is_down = server.cluster_id == "a"
+                self.assertEqual(is_replaced, run_command("get")[0] == "ok 0")
+                self.assertEqual(is_replaced, any(server.request_count for server in servers[1:]))
+                for server in servers:
+                    server.is_down = not server.is_down
+                self.assertEqual("ok 4", run_command("get")[0])
+
 
 class TrustTest(MockTest):
     def run_openssl(self, arguments):
         return subprocess.run(["openssl", *arguments.split()], cwd=self.directory, check=True, capture_output=True, text=True).stdout
 
     def setUp(self):
-        """Creates another authority, whose ca.crt has a revocation list."""
+        """Creates another authority with an intermediate."""
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         request = "req -config ca.conf -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
-        for name, content in ("ca.conf", AUTHORITY_CONFIG), ("index.txt", ""), ("crlnumber", "01"):
-            (self.directory / name).write_text(content)
-        self.run_openssl(f"{request} -subj /CN=ca -keyout ca.key -out ca.crt -addext basicConstraints=critical,CA:TRUE -addext keyUsage=keyCertSign,cRLSign")
-        for name, role in ("ledger", "write"), ("node", "node"), ("arbiter", "arbiter"), ("revoked", "node"):
-            self.run_openssl(f"{request} -subj /O=test/OU={role}/CN={name} -keyout {name}.key -out {name}.crt -CA ca.crt -CAkey ca.key -addext subjectAltName=IP:127.0.0.1")
+        extensions = "-addext basicConstraints=critical,CA:TRUE -addext keyUsage=keyCertSign,cRLSign"
+        (self.directory / "ca.conf").write_text(AUTHORITY_CONFIG)
+        self.run_openssl(f"{request} -subj /CN=root -keyout root.key -out root.crt {extensions}")
+        self.run_openssl(f"{request} -subj /CN=intermediate -keyout intermediate.key -out intermediate.crt -CA root.crt -CAkey root.key {extensions}")
+        for name, units in CERTIFICATE_UNITS.items():
+            issuer = "intermediate" if name == "chained" else "root"
+            self.run_openssl(f"{request} -subj /O=test{units}/CN={name} -keyout {name}.key -out {name}.crt -CA {issuer}.crt -CAkey {issuer}.key -addext subjectAltName=IP:127.0.0.1")
+        with open(self.directory / "chained.crt", "a") as file:
+            file.write((self.directory / "intermediate.crt").read_text())
         self.run_openssl("pkcs12 -export -in ledger.crt -inkey ledger.key -passout pass:ledger -out ledger.p12")
-        self.run_openssl("ca -config ca.conf -cert ca.crt -keyfile ca.key -revoke revoked.crt")
-        revocation_list = self.run_openssl("ca -config ca.conf -cert ca.crt -keyfile ca.key -gencrl")
-        with open(self.directory / "ca.crt", "a") as file:
-            file.write(revocation_list)
+        self.write_authority_file({"root": ["revoked"]})
+
+    def write_authority_file(self, revoked_names_by_issuer):
+        """Writes ca.crt, with one revocation list for each issuer."""
+        content = (self.directory / "root.crt").read_text()
+        for issuer, names in revoked_names_by_issuer.items():
+            (self.directory / "index.txt").write_text("")
+            (self.directory / "crlnumber").write_text("01")
+            command = f"ca -config ca.conf -cert {issuer}.crt -keyfile {issuer}.key"
+            for name in names:
+                self.run_openssl(f"{command} -revoke {name}.crt")
+            content += self.run_openssl(f"{command} -gencrl")
+        (self.directory / "ca.crt").write_text(content)
 
     def test_untrusted_server_gets_no_request(self):
-        for language, name in [(language, name) for language in LANGUAGES for name in ("arbiter", "revoked")]:
+        for language, name in itertools.product(LANGUAGES, ["arbiter", "prefixed", "revoked"]):
             untrusted, trusted = self.start_server(self.directory / name), self.start_server(self.directory / "node")
             with self.subTest(language, name=name):
                 for servers, expected in ([untrusted, trusted], ("ok applied", 1)), ([untrusted, untrusted], ("connection_failed not-applied", 1)):
                     with start_driver(language, [server.url for server in servers], str(self.directory)) as run_command:
                         self.assertEqual(expected, run_command("add"))
                 self.assertEqual((0, []), (untrusted.request_count, untrusted.tokens))
+
+    def test_load_balancer_needs_no_role(self):
+        for language, name in itertools.product(LANGUAGES, ["balancer", "department"]):
+            with self.subTest(language, name=name), start_driver(language, [self.start_server(self.directory / name).url], str(self.directory)) as run_command:
+                self.assertEqual(("ok applied", 0), run_command("add"))
+
+    def test_revocation_lists_cover_intermediate(self):
+        server = self.start_server(self.directory / "chained")
+        for lists in [{"intermediate": []}, {"intermediate": ["chained"]}, {"root": [], "intermediate": []}, {"root": ["intermediate"], "intermediate": []}]:
+            self.write_authority_file(lists)
+            for language in LANGUAGES:
+                with self.subTest(language, lists=lists), start_driver(language, [server.url], str(self.directory)) as run_command:
+                    self.assertEqual("connection_failed not-applied" if any(lists.values()) else "ok applied", run_command("add")[0])
 
 
 if __name__ == "__main__":

@@ -136,6 +136,15 @@ func (f *feedForwarder) serveHTTP(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
+	_, cancel := f.awaitAdmission(context.WithoutCancel(request.Context()))
+	cancel()
+	embedded, err := f.clients.getClient(false)
+	if err != nil {
+		return err
+	}
+	if err := checkClusterID(writer, request, embedded.GetClusterID()); err != nil {
+		return err
+	}
 	output := &feedResponse{
 		writer: writer, controller: http.NewResponseController(writer), memory: membudget.GetBudget(request.Context()), isHead: request.Method == http.MethodHead,
 	}

@@ -37,6 +37,7 @@ _RETRYABLE_CODES = {
     "overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled", "cluster_changed",
 }
 _FEED_RECONNECT_DELAY_SECONDS = 0.1
+_NON_NODE_ROLES = {"monitor", "read", "write", "operator", "arbiter"}
 _Result = TypeVar("_Result")
 
 
@@ -314,12 +315,17 @@ class Client:
         if not 0 <= retry_timeout <= _MAX_RETRY_TIMEOUT_SECONDS:
             raise ValueError(f"retry_timeout={retry_timeout}, expected from 0 to {_MAX_RETRY_TIMEOUT_SECONDS}")
         self._ssl_context, self._retry_timeout, self._call_timeout, self._report_retry = ssl_context, retry_timeout, call_timeout, report_retry
-        if ssl_context and ssl_context.cert_store_stats()["crl"]:  # OpenSSL loads the revocation lists of a cafile, but ignores them by default.
-            ssl_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        if ssl_context and (list_count := ssl_context.cert_store_stats()["crl"]):  # OpenSSL ignores the revocation lists of a cafile by default.
+            # Each flag needs a list for each certificate that it checks. A single list must be the leaf's, and then revokes no intermediate.
+            ssl_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF if list_count == 1 else ssl.VERIFY_CRL_CHECK_CHAIN
         self._process_state = _ProcessState(len(endpoints), self._probe_endpoint)
         self._cluster_token = "", 0  # A cluster ID and its recovery token.
-        #: The highest state ID in any response of the current cluster, which is evidence for `twinkv dr fence`.
-        self.highest_state_id = 0
+        self._highest_state_ids: dict[str, int] = {}  # By cluster ID.
+
+    @property
+    def highest_state_id(self) -> int:
+        """The highest state ID in any response of the current cluster, which is evidence for `twinkv dr fence`."""
+        return self._highest_state_ids.get(self._cluster_token[0], 0)
 
     def __enter__(self) -> Client:
         return self
@@ -421,8 +427,9 @@ class Client:
         self._get_process_state().selector.start_call(route)
         with self._record_call_failure(route), contextlib.ExitStack() as cleanup:
             connection = cleanup.enter_context(contextlib.closing(self._open_connection(route.index, self._call_timeout)))
-            connection.request("GET", path, headers={"Connection": "close"})
+            connection.request("GET", path, headers={"Connection": "close"} | self._make_cluster_header(()))
             response = connection.getresponse()
+            self._record_headers(route, response)
             if response.status != 200:
                 raise _parse_failure(response.status, response.read())
             cleanup.pop_all()
@@ -547,11 +554,29 @@ class Client:
         """Takes an empty cluster_id from a server of an earlier release."""
         with self._get_process_state().lock:
             known_id, known_token = self._cluster_token
-            if cluster_id and cluster_id != known_id:
-                self.highest_state_id = 0 if known_id else self.highest_state_id
-                known_id, known_token = cluster_id, 0
-            self._cluster_token = known_id, document.get("recovery_token") or known_token
-            self.highest_state_id = max(self.highest_state_id, document.get("state_id", 0))
+            if (cluster_id := cluster_id or known_id) == known_id:
+                self._cluster_token = known_id, document.get("recovery_token") or known_token
+            self._highest_state_ids[cluster_id] = max(self._highest_state_ids.get(cluster_id, 0), document.get("state_id", 0))
+
+    def _record_headers(self, route: Route, response: http.client.HTTPResponse) -> None:
+        """Adopts the first cluster ID, and later only one that has replaced it."""
+        route.cluster_id, state = response.headers.get("Twinkv-Cluster-Id", ""), self._get_process_state()
+        with state.lock:
+            known_id = self._cluster_token[0]
+            if route.cluster_id not in ("", known_id):
+                if known_id and not state.selector.record_mismatch(route):
+                    return
+                if not known_id:  # An upgrade adds the header.
+                    self._highest_state_ids[route.cluster_id] = self.highest_state_id
+                self._cluster_token = route.cluster_id, 0
+            if route.cluster_id or response.status not in _RETRYABLE_STATUSES:
+                state.selector.record_match()
+        self._record_response(route.cluster_id, {"recovery_token": int(response.headers.get("Twinkv-Recovery-Token") or 0)})
+
+    def _make_cluster_header(self, transactions: Sequence[Transaction]) -> dict[str, str]:
+        """Returns the header for which the nodes of another cluster refuse a call."""
+        cluster_ids = ",".join({transaction._cluster_id for transaction in transactions} - {""}) or self._cluster_token[0]
+        return {"If-Twinkv-Cluster-Id": cluster_ids} if cluster_ids else {}
 
     def _send_call(
         self, route: Route, path: str, body: bytes | None, headers: dict[str, str], transactions: Sequence[Transaction] = (),
@@ -559,17 +584,14 @@ class Client:
         """Sends one POST with body, or one GET without."""
         if body and len(body) > _MAX_DOCUMENT_SIZE:
             raise _make_refusal("limit_exceeded", f"document size={len(body)}, expected at most {_MAX_DOCUMENT_SIZE}")
-        if cluster_ids := ",".join({transaction._cluster_id for transaction in transactions} - {""}):
-            headers = headers | {"If-Twinkv-Cluster-Id": cluster_ids}
         state = self._get_process_state()
         if not state.connection_limit.acquire(timeout=max(route.deadline - time.monotonic(), self._call_timeout)):
             raise _make_refusal("overloaded", f"all {_MAX_CONNECTION_COUNT} connections of the client were busy for retry_timeout={self._retry_timeout}")
         try:
             state.selector.start_call(route)  # It follows that wait, because the calls that held a connection may have left their endpoint.
             with self._record_call_failure(route):
-                response, content = self._exchange_messages(route.index, path, body, headers, transactions)
-                route.cluster_id = response.headers.get("Twinkv-Cluster-Id", "")
-                self._record_response(route.cluster_id, {"recovery_token": int(response.headers.get("Twinkv-Recovery-Token") or 0)})
+                response, content = self._exchange_messages(route.index, path, body, headers | self._make_cluster_header(transactions), transactions)
+                self._record_headers(route, response)
                 if response.status == 200:
                     return content, response.headers
                 failure = _parse_failure(response.status, content)
@@ -648,15 +670,15 @@ class Client:
 
 
 class _NodeConnection(http.client.HTTPSConnection):
-    """Refuses a server with another role, because the authority also issues the arbiter's certificate."""
+    """Refuses a server with another role, because the authority also issues the arbiter's certificate. A load balancer has no role."""
 
     def connect(self) -> None:
         super().connect()
         subject = (self.sock.getpeercert() or {}).get("subject", ())
-        roles = [value for attributes in subject for name, value in attributes if name == "organizationalUnitName"]
-        if self.sock.context.verify_mode != ssl.CERT_NONE and roles != ["node"]:
+        roles = [value for attributes in subject for name, value in attributes if name == "organizationalUnitName" and value in _NON_NODE_ROLES]
+        if roles:
             self.close()
-            raise ssl.SSLCertVerificationError(f"the server's certificate has roles={roles}, expected ['node']")
+            raise ssl.SSLCertVerificationError(f"the server's certificate has roles={roles}, expected 'node' or none")
 
 
 def _parse_failure(status: int, content: bytes) -> _FailedAttempt:

@@ -14,7 +14,7 @@ _READINESS_LIFETIME_SECONDS = 5
 # Endpoints that fail this slowly cannot be tried one after the other.
 _SLOW_FAILURE_SECONDS = 1
 # An endpoint that answers with one of these codes can serve other requests.
-_REQUEST_FAILURE_CODES = {"secondary_unavailable", "writes_held", "overloaded", "cluster_changed"}
+_REQUEST_FAILURE_CODES = {"secondary_unavailable", "writes_held", "overloaded"}
 
 
 @dataclass
@@ -24,7 +24,7 @@ class Route:
     deadline: float
     index: int = 0
     call_start: float = 0
-    cluster_id: str = ""  # That of the last response.
+    cluster_id: str = ""  # That of the response to the last call, if any.
     failed_index: int | None = None
     untrusted_indexes: set[int] = field(default_factory=set)
 
@@ -41,6 +41,8 @@ class EndpointSelector:
         self._current_index, self._has_current_failed = 0, False
         self._ready_until, self._next_probe_times = [0.0] * endpoint_count, [0.0] * endpoint_count
         self._probed_indexes: set[int] = set()
+        # The endpoints that have failed since the client's cluster last answered, each with the ID of another cluster or "".
+        self._failed_endpoints: dict[int, str] = {}
 
     def start_call(self, route: Route) -> None:
         """Sets route.index. After a failure, it waits for the first running probe that succeeds."""
@@ -50,7 +52,19 @@ class EndpointSelector:
             if self._has_current_failed:
                 self._current_index, self._has_current_failed = self._find_successor(self._current_index), False
             route.index = self._current_index if route.failed_index is None else self._find_successor(route.failed_index)
-            route.call_start = time.monotonic()
+            route.call_start, route.cluster_id = time.monotonic(), ""
+
+    def record_match(self) -> None:
+        """Takes a response of the client's cluster."""
+        with self._condition:
+            self._failed_endpoints.clear()
+
+    def record_mismatch(self, route: Route) -> bool:
+        """Returns True if route.cluster_id has replaced the client's cluster: it has half of the endpoints, and all others have failed."""
+        with self._condition:
+            self._failed_endpoints[route.index] = route.cluster_id
+            cluster_ids = list(self._failed_endpoints.values())
+            return len(cluster_ids) == len(self._ready_until) <= 2 * cluster_ids.count(route.cluster_id)
 
     def record_success(self, route: Route) -> None:
         if route.failed_index is not None:
@@ -60,6 +74,8 @@ class EndpointSelector:
     def record_failure(self, route: Route, code: str) -> None:
         route.failed_index, now = route.index, time.monotonic()
         with self._condition:
+            if not route.cluster_id:
+                self._failed_endpoints[route.index] = ""
             if code not in _REQUEST_FAILURE_CODES:
                 self._ready_until[route.index] = 0
                 self._has_current_failed |= route.index == self._current_index
@@ -73,6 +89,8 @@ class EndpointSelector:
     def _find_successor(self, index: int) -> int:
         count, now = len(self._ready_until), time.monotonic()
         successors = [(index + offset) % count for offset in range(1, count + 1)]
+        if any(self._failed_endpoints.values()):  # record_mismatch needs a result of each endpoint.
+            successors = [successor for successor in successors if successor not in self._failed_endpoints] or successors
         return next((successor for successor in successors if self._ready_until[successor] > now), successors[0])
 
     def _run_probe(self, index: int) -> None:

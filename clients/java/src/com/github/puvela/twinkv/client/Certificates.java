@@ -10,13 +10,15 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CRL;
-import java.security.cert.CertStore;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.security.cert.CollectionCertStoreParameters;
 import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,8 +49,8 @@ public final class Certificates {
       }
     }
     PKIXBuilderParameters parameters = new PKIXBuilderParameters(authorities, null);
-    parameters.setRevocationEnabled(!revocationLists.isEmpty());
-    parameters.addCertStore(CertStore.getInstance("Collection", new CollectionCertStoreParameters(revocationLists)));
+    parameters.setRevocationEnabled(false); // The platform's check needs a list from each authority of a chain.
+    parameters.addCertPathChecker(new RevocationChecker(revocationLists));
     TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
     trustManagers.init(new CertPathTrustManagerParameters(parameters));
     KeyManagerFactory keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -56,5 +58,34 @@ public final class Certificates {
     SSLContext context = SSLContext.getInstance("TLSv1.3");
     context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
     return context;
+  }
+
+  /** Refuses a chain with a listed certificate. The lists are from a trusted file, so their signatures need no check. */
+  private static final class RevocationChecker extends PKIXCertPathChecker {
+    private final List<CRL> lists;
+
+    RevocationChecker(List<CRL> lists) {
+      this.lists = lists;
+    }
+
+    @Override
+    public void init(boolean isForward) {}
+
+    @Override
+    public boolean isForwardCheckingSupported() {
+      return true;
+    }
+
+    @Override
+    public Set<String> getSupportedExtensions() {
+      return Set.of();
+    }
+
+    @Override
+    public void check(Certificate certificate, Collection<String> unresolvedExtensions) throws CertPathValidatorException {
+      if (lists.stream().anyMatch(list -> list.isRevoked(certificate))) {
+        throw new CertPathValidatorException("a revocation list has the certificate with subject=" + ((X509Certificate) certificate).getSubjectX500Principal());
+      }
+    }
   }
 }

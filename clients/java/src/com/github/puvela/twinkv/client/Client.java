@@ -11,6 +11,7 @@ import com.google.gson.JsonParser;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.NoSuchAlgorithmException;
@@ -34,7 +35,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -86,22 +86,12 @@ public final class Client {
   private static final Set<String> RETRYABLE_CODES =
       Set.of("overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled", "cluster_changed");
 
-  /** What the responses of one cluster have had. A server of an earlier release sends no id. */
-  private record ClusterState(String id, long recoveryToken, long highestStateId) {
-    ClusterState addResponse(String responseId, long token, long stateId) {
-      if (responseId.isEmpty() || responseId.equals(id)) {
-        return new ClusterState(id, token == 0 ? recoveryToken : token, Math.max(highestStateId, stateId));
-      }
-      return new ClusterState(responseId, token, Math.max(id.isEmpty() ? highestStateId : 0, stateId));
-    }
-  }
-
   private final List<URI> endpoints;
   private final Options options;
   private final HttpClient http;
   private final Semaphore connectionLimit = new Semaphore(MAX_CONNECTION_COUNT);
   private final EndpointSelector selector;
-  private final AtomicReference<ClusterState> cluster = new AtomicReference<>(new ClusterState("", 0, 0));
+  private final ClusterTracker tracker;
 
   public Client(List<URI> endpoints, Options options) {
     Set<String> schemes = options.sslContext == null ? Set.of("http", "https") : Set.of("https");
@@ -120,11 +110,12 @@ public final class Client {
       throw new IllegalStateException("sslContext is null, and the platform has no default", error);
     }
     selector = new EndpointSelector(endpoints.size(), this::probeEndpoint);
+    tracker = new ClusterTracker(selector);
   }
 
   /** Returns the highest state ID in any response of the current cluster, which is evidence for `twinkv dr fence`. */
   public long getHighestStateId() {
-    return cluster.get().highestStateId;
+    return tracker.getHighestStateId();
   }
 
   public Optional<Item> get(byte[] key) {
@@ -239,7 +230,9 @@ public final class Client {
     selector.startCall(route);
     LineStream lines = new LineStream(options.callTimeout);
     try {
-      int status = lines.open(http, HttpRequest.newBuilder(endpoints.get(route.index).resolve(path)));
+      HttpResponse<?> response = lines.open(http, prepareRequest(null, ReadOptions.DEFAULT, List.of()).uri(endpoints.get(route.index).resolve(path)));
+      int status = response.statusCode();
+      recordHeaders(route, status, response.headers());
       if (status == 200) {
         return new OpenStream(route, lines);
       }
@@ -314,13 +307,13 @@ public final class Client {
   }
 
   private void assignRecoveryToken(Route route, Transaction transaction) throws FailedAttempt, InterruptedException {
-    if (cluster.get().recoveryToken == 0) { // Any get returns it, and the certificate covers this key.
+    if (tracker.getCluster().recoveryToken() == 0) { // Any get returns it, and the certificate covers this key.
       readKey(route, transaction.writtenKey, ReadOptions.DEFAULT);
     }
-    ClusterState current = cluster.get();
-    if (!transaction.bindToCluster(current.id, current.recoveryToken)) {
+    ClusterTracker.Cluster current = tracker.getCluster();
+    if (!transaction.bindToCluster(current.id(), current.recoveryToken())) {
       throw makeRefusal("cluster_changed", "request_id=" + transaction.document.get("request_id") + " was sent to cluster_id=" + transaction.clusterId
-          + ", and the endpoints now serve cluster_id=" + current.id, false);
+          + ", and the endpoints now serve cluster_id=" + current.id(), false);
     }
   }
 
@@ -505,7 +498,7 @@ public final class Client {
     }
   }
 
-  private static HttpRequest.Builder prepareRequest(String body, ReadOptions readOptions, List<Transaction> transactions) throws FailedAttempt {
+  private HttpRequest.Builder prepareRequest(String body, ReadOptions readOptions, List<Transaction> transactions) throws FailedAttempt {
     HttpRequest.Builder request = HttpRequest.newBuilder();
     if (body != null) {
       HttpRequest.BodyPublisher content = HttpRequest.BodyPublishers.ofString(body);
@@ -521,13 +514,18 @@ public final class Client {
       request.header("Twinkv-Snapshot", readOptions.snapshot);
     }
     String clusterIds = transactions.stream().map(each -> each.clusterId).filter(id -> !id.isEmpty()).distinct().collect(Collectors.joining(","));
+    clusterIds = clusterIds.isEmpty() ? tracker.getCluster().id() : clusterIds;
     return clusterIds.isEmpty() ? request : request.header("If-Twinkv-Cluster-Id", clusterIds);
   }
 
+  private void recordHeaders(Route route, int status, HttpHeaders headers) {
+    route.clusterId = headers.firstValue("Twinkv-Cluster-Id").orElse("");
+    tracker.recordClusterId(route, RETRYABLE_STATUSES.contains(status));
+    tracker.recordResponse(route, headers.firstValueAsLong("Twinkv-Recovery-Token").orElse(0), 0);
+  }
+
   private HttpResponse<byte[]> checkResponse(Route route, HttpResponse<byte[]> response) throws FailedAttempt {
-    route.clusterId = response.headers().firstValue("Twinkv-Cluster-Id").orElse("");
-    long token = response.headers().firstValueAsLong("Twinkv-Recovery-Token").orElse(0);
-    cluster.updateAndGet(known -> known.addResponse(route.clusterId, token, 0));
+    recordHeaders(route, response.statusCode(), response.headers());
     if (response.statusCode() == 200) {
       return response;
     }
@@ -575,7 +573,7 @@ public final class Client {
   }
 
   private void recordResponse(Route route, JsonObject document) {
-    cluster.updateAndGet(known -> known.addResponse(route.clusterId, getLong(document, "recovery_token"), getLong(document, "state_id")));
+    tracker.recordResponse(route, getLong(document, "recovery_token"), getLong(document, "state_id"));
   }
 
   private static FailedAttempt parseFailure(int status, String body) {

@@ -3,10 +3,15 @@ package com.github.puvela.twinkv.client;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * New requests start at the current endpoint, and each continues at the next one by itself. After a slow failure or a sign of a link
@@ -20,14 +25,14 @@ final class EndpointSelector {
   /** Endpoints that fail this slowly cannot be tried one after the other. */
   private static final Duration SLOW_FAILURE = Duration.ofSeconds(1);
   /** An endpoint that answers with one of these codes can serve other requests. */
-  private static final Set<String> REQUEST_FAILURE_CODES = Set.of("secondary_unavailable", "writes_held", "overloaded", "cluster_changed");
+  private static final Set<String> REQUEST_FAILURE_CODES = Set.of("secondary_unavailable", "writes_held", "overloaded");
 
   /** The endpoints of one request. */
   static final class Route {
     final long startNanos = System.nanoTime();
     final BitSet untrustedIndexes = new BitSet();
     int index;
-    /** That of the last response. */
+    /** That of the response to the last call, if any. */
     String clusterId = "";
     private long callStartNanos;
     private int failedIndex = -1;
@@ -38,6 +43,8 @@ final class EndpointSelector {
   private final long[] readyUntilNanos;
   private final long[] nextProbeNanos;
   private final BitSet probedIndexes = new BitSet();
+  /** The endpoints that have failed since the client's cluster last answered, each with the ID of another cluster or "". */
+  private final Map<Integer, String> failedEndpoints = new HashMap<>();
   private int currentIndex;
   private boolean hasCurrentFailed;
 
@@ -60,6 +67,19 @@ final class EndpointSelector {
     }
     route.index = route.failedIndex < 0 ? currentIndex : findSuccessor(route.failedIndex);
     route.callStartNanos = readClock();
+    route.clusterId = "";
+  }
+
+  /** Takes a response of the client's cluster. */
+  synchronized void recordMatch() {
+    failedEndpoints.clear();
+  }
+
+  /** Returns true if route.clusterId has replaced the client's cluster: it has half of the endpoints, and all others have failed. */
+  synchronized boolean recordMismatch(Route route) {
+    failedEndpoints.put(route.index, route.clusterId);
+    int count = readyUntilNanos.length;
+    return failedEndpoints.size() == count && 2 * Collections.frequency(failedEndpoints.values(), route.clusterId) >= count;
   }
 
   synchronized void recordSuccess(Route route) {
@@ -72,6 +92,9 @@ final class EndpointSelector {
   synchronized void recordFailure(Route route, String code) {
     long now = readClock();
     route.failedIndex = route.index;
+    if (route.clusterId.isEmpty()) {
+      failedEndpoints.put(route.index, "");
+    }
     if (!REQUEST_FAILURE_CODES.contains(code)) {
       readyUntilNanos[route.index] = 0;
       hasCurrentFailed |= route.index == currentIndex;
@@ -100,12 +123,11 @@ final class EndpointSelector {
 
   private int findSuccessor(int index) {
     int count = readyUntilNanos.length;
-    for (int offset = 1; offset <= count; offset++) {
-      if (readyUntilNanos[(index + offset) % count] > readClock()) {
-        return (index + offset) % count;
-      }
-    }
-    return (index + 1) % count;
+    // recordMismatch needs a result of each endpoint.
+    boolean skipsFailed = failedEndpoints.size() < count && failedEndpoints.values().stream().anyMatch(id -> !id.isEmpty());
+    List<Integer> successors = IntStream.rangeClosed(1, count).mapToObj(offset -> (index + offset) % count)
+        .filter(successor -> !skipsFailed || !failedEndpoints.containsKey(successor)).toList();
+    return successors.stream().filter(successor -> readyUntilNanos[successor] > readClock()).findFirst().orElse(successors.get(0));
   }
 
   private long readClock() {

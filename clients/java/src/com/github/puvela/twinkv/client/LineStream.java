@@ -33,11 +33,11 @@ final class LineStream implements Flow.Subscriber<List<ByteBuffer>>, AutoCloseab
     this.timeout = timeout;
   }
 
-  /** Sends request, and returns the status of the response. */
-  int open(HttpClient http, HttpRequest.Builder request) throws IOException, InterruptedException {
+  /** Sends request, and returns the response, whose body readLine reads. */
+  HttpResponse<?> open(HttpClient http, HttpRequest.Builder request) throws IOException, InterruptedException {
     var response = http.send(request.timeout(timeout).build(), HttpResponse.BodyHandlers.ofPublisher());
     response.body().subscribe(this);
-    return response.statusCode();
+    return response;
   }
 
   /** Throws at the end of the response, also within a line. */

@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.Objects;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
@@ -21,10 +21,12 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
 /**
- * Sends no request to a server without the role "node", because the authority also issues the arbiter's certificate. It wraps the
- * engines of a context, because java.net.http has no other hook between the handshake and the request.
+ * Sends no request to a server with another role than "node", because the authority also issues the arbiter's certificate. A load
+ * balancer has no role. It wraps the engines of a context, because java.net.http has no other hook between the handshake and the request.
  */
 final class NodeContext extends SSLContextSpi {
+  private static final List<String> NON_NODE_ROLES = List.of("monitor", "read", "write", "operator", "arbiter");
+
   private final SSLContext context;
 
   private NodeContext(SSLContext context) {
@@ -37,10 +39,10 @@ final class NodeContext extends SSLContextSpi {
 
   private static void checkRole(SSLSession session) throws SSLException {
     try {
-      List<Object> roles = new LdapName(session.getPeerPrincipal().getName()).getRdns().stream()
-          .filter(attribute -> attribute.getType().equals("OU")).map(Rdn::getValue).toList();
-      if (!roles.equals(List.of("node"))) {
-        throw new CertificateException("the server's certificate has roles=" + roles + ", expected [node]");
+      List<String> roles = new LdapName(session.getPeerPrincipal().getName()).getRdns().stream().map(name -> name.toAttributes().get("OU"))
+          .filter(Objects::nonNull).flatMap(units -> NON_NODE_ROLES.stream().filter(units::contains)).toList();
+      if (!roles.isEmpty()) {
+        throw new CertificateException("the server's certificate has roles=" + roles + ", expected node or none");
       }
     } catch (CertificateException | InvalidNameException error) {
       throw new SSLException(error.getMessage(), error);
