@@ -61,6 +61,8 @@ class Handler(BaseHTTPRequestHandler):
         if self.is_for_other_cluster():
             return self.send_refusal(412, "cluster_changed")
         server.tokens.append(request["if_recovery_token"])
+        if request["if_recovery_token"] != server.recovery_token:
+            return self.send_document(412, {"code": "recovery_token_changed", "outcome": "not-applied", "recovery_token": server.recovery_token})
         if server.is_secondary:
             time.sleep(1.1)
             return self.send_refusal(503, "unavailable")
@@ -124,6 +126,14 @@ class SelectionTest(MockTest):
                 server.cluster_id, server.recovery_token = "c", 7
                 self.assertEqual("ok applied", run_command("add")[0])
                 self.assertEqual([8, 7], server.tokens)
+
+    def test_write_to_earlier_release_does_not_follow_another_cluster(self):
+        """An upgrade also adds the cluster ID, but keeps the recovery token."""
+        for language, (token, expected) in itertools.product(LANGUAGES, [(8, "ok applied"), (9, "recovery_token_changed outcome-unknown")]):
+            server = self.start_server(cluster_id="", next_cluster=("b", token))
+            with self.subTest(language, token=token), start_driver(language, [server.url]) as run_command:
+                self.assertEqual([expected] * 2, [run_command(verb)[0] for verb in ("add", "repeat")])
+                self.assertEqual({8}, set(server.tokens))
 
     def test_outdated_endpoint_is_skipped(self):
         """The other cluster has less than half of the endpoints, or the client's own still answers."""

@@ -100,7 +100,9 @@ func (f *frontend) forwardTo(handle func(*exchange) error) handlerFunc {
 // checkClusterID adds clusterID to the response, and refuses a request that is meant for another cluster.
 func checkClusterID(writer http.ResponseWriter, request *http.Request, clusterID uint64) error {
 	text := strconv.FormatUint(clusterID, 16)
-	writer.Header()[headerClusterID] = []string{text}
+	if clusterID != 0 { // A client would take 0 for another cluster.
+		writer.Header()[headerClusterID] = []string{text}
+	}
 	if expected := request.Header[headerIfClusterID]; expected != nil && expected[0] != text {
 		return newRefusal(client.CodeClusterChanged, "header %s=%.64q, and this is cluster_id=%s", headerIfClusterID, expected[0], text)
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Python and Java checked only the authority and the host. The parser of `ca.crt` skipped every other PEM block. Only the removed node itself refused to forward.
 
-**Fix.** Python and Java require the `node` role before they send a request. All clients and servers enforce the lists in `ca.crt`. A member refuses the stream requests of a removed node's certificate. The shard map names the removed nodes, and a Go client refuses their certificates. Names of revoked nodes would not do, because a revocation announces no new map.
+**Fix.** Python and Java refuse any role but `node` before they send a request. All clients and servers enforce the lists in `ca.crt`. A member refuses the stream requests of a removed node's certificate. The shard map names the removed nodes, and a Go client refuses their certificates. Names of revoked nodes would not do, because a revocation announces no new map.
 
 **Open.** A client that has not reached a member knows no removed name, and Python and Java never learn one: `TestKnownIssueNewClientTrustsRevokedNode`. Asking all endpoints does not decide it, because the revoked server can name the others. It needs a list on the client, which `cert revoke` cannot sign without `ca.key`.
 

@@ -212,6 +212,7 @@ class Transaction:
         # The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended.
         self._window_start = self._window_start_time = 0.0
         self._cluster_id = ""  # The cluster that has issued the recovery token.
+        self._window_cluster_id = ""  # Its value at _window_start.
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -257,6 +258,7 @@ class Transaction:
     def _start_attempt(self) -> None:
         if not self._has_unknown_attempt:
             self._window_start, self._window_start_time = time.monotonic(), time.time()
+            self._window_cluster_id = self._cluster_id
         self._had_unknown_attempt, self._has_unknown_attempt = self._has_unknown_attempt, True
 
     def _record_success(self, result: dict[str, Any]) -> WriteResult:
@@ -265,9 +267,11 @@ class Transaction:
             result.get("version", 0), result["state_id"], result["mode"], result["both_sites"], result.get("recovery_token", 0),
             result.get("counters", []), [Part(part["shard"], part["version"]) for part in result.get("parts", [])])
 
-    def _record_failure(self, details: dict[str, Any]) -> bool:
+    def _record_failure(self, cluster_id: str, details: dict[str, Any]) -> bool:
         """Returns True for a rejection that a further attempt must confirm or can overcome."""
         is_rejection, is_unknown = details["code"] in _REJECTION_CODES, details["outcome"] != "not-applied"
+        if details["code"] == "recovery_token_changed" and self._had_unknown_attempt and cluster_id not in ("", self._window_cluster_id):
+            return False  # A server of an earlier release has had an attempt, and may have belonged to another cluster.
         # Only a final rejection also covers the earlier attempts.
         self._has_unknown_attempt = is_unknown or (self._had_unknown_attempt and not is_rejection)
         if details["code"] == "recovery_token_changed" and not self._requires_token:
@@ -486,7 +490,7 @@ class Client:
         try:
             result = json.loads(self._send_call(route, "/v1/txn", json.dumps(transaction._document).encode(), {}, [transaction])[0])
         except _FailedAttempt as failure:
-            failure.is_retryable |= transaction._record_failure(failure.details)
+            failure.is_retryable |= transaction._record_failure(route.cluster_id, failure.details)
             raise
         self._record_response(route.cluster_id, result)
         return transaction._record_success(result)
@@ -508,7 +512,7 @@ class Client:
         retry_details = None
         for (index, operation), document in zip(list(pending.items()), documents):
             self._record_response(route.cluster_id, next(iter(document.values())))
-            results[index], is_retryable = self._convert_batch_result(operation, document)
+            results[index], is_retryable = self._convert_batch_result(route, operation, document)
             if is_retryable or is_call_retryable:
                 retry_details = document["error"]
             else:
@@ -518,13 +522,13 @@ class Client:
                 self._get_process_state().selector.record_failure(route, retry_details["code"])
             raise _FailedAttempt(retry_details, True)
 
-    def _convert_batch_result(self, operation: Transaction | bytes | str, document: dict[str, Any]) -> tuple[BatchResult, bool]:
+    def _convert_batch_result(self, route: Route, operation: Transaction | bytes | str, document: dict[str, Any]) -> tuple[BatchResult, bool]:
         """Also returns whether the operation must be repeated."""
         details = document.get("error")
         if isinstance(operation, Transaction):
             if not details:
                 return operation._record_success(document["write"]), False
-            is_retryable = operation._record_failure(details) or details["code"] in _RETRYABLE_CODES
+            is_retryable = operation._record_failure(route.cluster_id, details) or details["code"] in _RETRYABLE_CODES
             return _make_error(details, operation), is_retryable
         if not details:
             return _decode_item(document["item"]), False
@@ -674,7 +678,7 @@ class _NodeConnection(http.client.HTTPSConnection):
 
     def connect(self) -> None:
         super().connect()
-        subject = (self.sock.getpeercert() or {}).get("subject", ())
+        subject: Any = (self.sock.getpeercert() or {}).get("subject", ())
         roles = [value for attributes in subject for name, value in attributes if name == "organizationalUnitName" and value in _NON_NODE_ROLES]
         if roles:
             self.close()

@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/test/e2e"
 )
@@ -108,6 +110,24 @@ func TestRecoveryTokenAcrossPromotion(t *testing.T) {
 	for _, d := range drivers {
 		requireError(t, getError(d.Get(f.Context, []byte("dropped-"+d.name))), client.CodeNotFound)
 	}
+}
+
+// Every cluster starts at firstRecoveryToken.
+func TestKnownIssueRecoveryTokenOfAnotherClusterIsAccepted(t *testing.T) {
+	t.Parallel()
+	replaced, f := e2e.Start(t, devcluster.Options{ShardCount: 1}), e2e.Start(t, devcluster.Options{ShardCount: 1})
+	payment, err := connectDrivers(replaced, "east-1")[0].WriteKey(replaced.Context, newInsert("payment", 0))
+	require.NoError(t, err)
+	_, err = connectDrivers(f, "east-1")[0].WriteKey(f.Context, newInsert("receipt", payment.RecoveryToken))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, client.CodeRecoveryTokenChanged, client.GetCode(err)) })
+}
+
+func TestFeedForAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	f := e2e.Start(t, devcluster.Options{ShardCount: 1})
+	d := httpDriver{"http://" + f.FindServer("east-1").HTTPAddress}
+	err := getError(d.sendRequest(f.Context, http.MethodGet, "/v1/feed", http.Header{"If-Twinkv-Cluster-Id": {"1"}}, nil))
+	require.ErrorContains(t, err, "this is cluster_id=")
 }
 
 func TestInvalidRecoveryTokenIsRefused(t *testing.T) {

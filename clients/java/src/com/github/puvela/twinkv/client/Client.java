@@ -351,7 +351,7 @@ public final class Client {
       String body = transaction.startAttempt().toString();
       return recordSuccess(route, transaction, parseDocument(sendCall(route, "/v1/txn", body, ReadOptions.DEFAULT, List.of(transaction))));
     } catch (FailedAttempt failure) {
-      failure.isRetryable |= transaction.recordFailure(failure.details);
+      failure.isRetryable |= transaction.recordFailure(route.clusterId, failure.details);
       throw failure;
     }
   }
@@ -387,7 +387,7 @@ public final class Client {
         }
         results[entry.getKey()] = convertBatchResult(route, transaction, documents.next().getAsJsonObject());
       } catch (FailedAttempt failure) {
-        failure.isRetryable |= transaction != null && transaction.recordFailure(failure.details);
+        failure.isRetryable |= transaction != null && transaction.recordFailure(route.clusterId, failure.details);
         results[entry.getKey()] = makeErrorResult(failure.details, transaction);
         if (failure.isRetryable) {
           retryCause = failure;

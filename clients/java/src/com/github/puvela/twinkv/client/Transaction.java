@@ -23,6 +23,8 @@ public final class Transaction implements Operation {
   /** The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended. */
   private long windowStartNanos;
   private long windowStartMillis;
+  /** The clusterId of that attempt. */
+  private String windowClusterId = "";
 
   public Transaction() {
     this(UUID.randomUUID().toString());
@@ -137,6 +139,7 @@ public final class Transaction implements Operation {
     if (!hasUnknownAttempt) {
       windowStartNanos = System.nanoTime();
       windowStartMillis = System.currentTimeMillis();
+      windowClusterId = clusterId;
     }
     hadUnknownAttempt = hasUnknownAttempt;
     hasUnknownAttempt = true;
@@ -145,10 +148,13 @@ public final class Transaction implements Operation {
   }
 
   /** Returns true for a rejection that a further attempt must confirm or can overcome. */
-  boolean recordFailure(JsonObject details) {
+  boolean recordFailure(String responseClusterId, JsonObject details) {
     String code = details.get("code").getAsString();
     boolean isRejection = REJECTION_CODES.contains(code);
     boolean isUnknown = !details.get("outcome").getAsString().equals("not-applied");
+    if (code.equals("recovery_token_changed") && hadUnknownAttempt && !responseClusterId.isEmpty() && !responseClusterId.equals(windowClusterId)) {
+      return false; // A server of an earlier release has had an attempt, and may have belonged to another cluster.
+    }
     // Only a final rejection also covers the earlier attempts.
     hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
     if (code.equals("recovery_token_changed") && !requiresToken) {
