@@ -10,7 +10,7 @@ A node had 256 MiB for large requests and responses. Feeds, exports, streams, sc
 |---|---|
 | A request or a read's response | It is refused if it does not fit |
 | The response of a call with an effect | It overdraws, because a refusal would hide the outcome. The next calls of its connection are refused instead |
-| A feed or an export | It has a *share*. All shares aim at half of the budget, and stop growing at three quarters. The largest may use all of it, or 16 feeds could each wait with half a window |
+| A feed or an export | It has a *share*. All shares aim at half of the budget, and stop growing at three quarters. The largest may grow until they have seven eighths, or 16 feeds could each wait with half a window |
 
 A fixed sixteenth for each feed was rejected by arithmetic: one second of the reference load needs more than that, and a lone feed would be slower for nothing.
 
@@ -43,7 +43,7 @@ The last rule needed three corrections, each found by the peak of a test with 16
 | Smaller rounds waste less | By itself it was worse, because each round gave those shards another long page |
 | Any transaction whose parts have begun can be read | Those behind a held one were held too, and starved it. Without them the peak is 10 to 11 MiB, in 20 of 20 runs |
 
-What remains is charged, and fails a forwarded feed as `overloaded` if it exceeds the whole budget: partial transactions, which only the end of a window reveals, and one sum for each counter.
+What remains is charged, and fails a forwarded feed as `overloaded` if it exceeds seven eighths of the budget: partial transactions, which only the end of a window reveals, and one sum for each counter.
 The sums had no limit before, so a server now refuses a window that it passed by exceeding its memory.
 
 On 6,000 shards, the command line read three backlogs three times with each binary, alternately, on a loaded machine. Its CPU time in seconds:

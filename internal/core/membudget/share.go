@@ -6,7 +6,7 @@ import (
 )
 
 // Share is the memory of a long-running reader. All shares together aim at half of the Budget, and stop growing at three
-// quarters, which leaves the rest to requests. It is safe for concurrent use. A nil Share has no limit.
+// quarters, or the largest at seven eighths. The rest is for requests. It is safe for concurrent use. A nil Share has no limit.
 type Share struct {
 	budget   *Budget
 	size     int
@@ -57,22 +57,24 @@ func (s *Share) Add(size int) {
 	}
 }
 
-// GetTargetSize returns the size at which the owner should aim now. It falls when other shares open or grow.
+// GetTargetSize returns the size at which the owner should aim now. It falls when other shares grow. Empty ones do not count.
 func (s *Share) GetTargetSize() int {
 	if s == nil {
 		return math.MaxInt
 	}
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
-	totalTarget, othersSize := int(s.budget.capacity/2), -s.size
+	totalTarget, othersSize, activeCount := int(s.budget.capacity/2), 0, 1
 	for _, share := range s.budget.shares {
-		othersSize += share.size
+		if share != s && share.size > 0 {
+			othersSize, activeCount = othersSize+share.size, activeCount+1
+		}
 	}
 	freeSize := int(s.budget.capacity-s.budget.usedSize.Load()) + s.size
-	return max(min(totalTarget/max(len(s.budget.shares), 1), totalTarget-othersSize, freeSize), 0)
+	return max(min(totalTarget/activeCount, totalTarget-othersSize, freeSize), 0)
 }
 
-// CanGrow reports whether the owner may allocate size more bytes. The largest Share may use the whole Budget, so that
+// CanGrow reports whether the owner may allocate size more bytes. The largest Share has a higher limit, so that
 // it finishes its work and releases its memory when the shares wait for each other.
 func (s *Share) CanGrow(size int) bool {
 	if s == nil {
@@ -80,9 +82,11 @@ func (s *Share) CanGrow(size int) bool {
 	}
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
-	totalSize, isLargest := size, true
+	totalSize, totalLimit := size, s.budget.capacity/8*7
 	for _, share := range s.budget.shares {
-		totalSize, isLargest = totalSize+share.size, isLargest && share.size <= s.size
+		if totalSize += share.size; share.size > s.size {
+			totalLimit = s.budget.capacity / 4 * 3
+		}
 	}
-	return s.budget.usedSize.Load()+int64(size) <= s.budget.capacity && (isLargest || int64(totalSize) <= s.budget.capacity/4*3)
+	return s.budget.usedSize.Load()+int64(size) <= s.budget.capacity && int64(totalSize) <= totalLimit
 }

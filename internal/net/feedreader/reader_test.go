@@ -2,14 +2,17 @@ package feedreader
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -141,7 +144,7 @@ func TestLargeTransactionsOfOneWindowStayWithinMemory(t *testing.T) {
 		"large values in two shards":     {200, 100, 2, 10, 16 << 10},
 		"small values in two shards":     {4, 100, 2, 200, 500},
 		"small values in many shards":    {2000, 200, 2, 200, 300},
-		"medium values in many shards":   {1000, 100, 10, 80, 600},
+		"medium values in many shards":   {2000, 30, 40, 80, 600},
 		"small values in one shard":      {200, 200, 1, 200, 500},
 		"one large value in one shard":   {200, 400, 1, 1, 100 << 10},
 	} {
@@ -180,6 +183,36 @@ func TestKnownIssuePartialTransactionsExceedServerMemory(t *testing.T) {
 			require.ErrorIs(t, err, ErrOverloaded)
 		}
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.ErrorIs(t, err, ErrFinished) })
+	})
+}
+
+func TestWaitingFeedLeavesMemoryToRequests(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const memorySize = 32 << 20
+		c.addLargeTransactions(1, 2, 40_000, 500)
+		c.addEpoch(0)
+		budget := membudget.New(memorySize)
+		_, err := c.readAll(Options{Memory: budget.OpenShare(), RetryTimeout: time.Second}, nil)
+		require.ErrorIs(t, err, ErrOverloaded)
+		require.True(t, budget.TryAcquire(memorySize/10), "usedSize=%d", budget.GetUsedSize())
+	})
+}
+
+func TestReaderRetainsNoDeliveredValue(t *testing.T) {
+	runClusterWithShards(t, 2000, func(t *testing.T, c *testCluster) {
+		c.addLargeTransactions(40, 64, 1, 16<<10)
+		c.addEpoch(0)
+		var window *windowReader
+		events, err := c.readAll(Options{BufferSize: minBufferSize}, func(reader *Reader, _ []Event) { window = cmp.Or(reader.window, window) })
+		c.checkLargeTransactions(events, err)
+		var values []weak.Pointer[byte]
+		for _, event := range events[:c.transferCount] {
+			values = append(values, weak.Make(&event.Change.Writes[0].Value[0]))
+		}
+		clear(events)
+		runtime.GC()
+		require.Zero(t, len(slices.DeleteFunc(values, func(value weak.Pointer[byte]) bool { return value.Value() == nil })))
+		runtime.KeepAlive(window)
 	})
 }
 

@@ -213,6 +213,7 @@ func (q *nodeQueue) takeUrgentReads() (reads []*shardRead, limit int) {
 			break
 		}
 		reads, limit = append(reads, next), min(limit, next.urgentLimit)
+		q.urgent[len(q.urgent)-1] = nil // Its omitted write would keep all values of a delivered change in memory.
 	}
 	return reads, limit
 }

@@ -22,6 +22,8 @@ const (
 	// pivotSampleCount entries estimate the upper quartile of a full buffer.
 	pivotSampleCount = 64
 	minSlotCount     = 64
+	// hashMultiplier spreads the consecutive epochs of one key.
+	hashMultiplier = 0x9e3779b97f4a7c15
 )
 
 // keyEpoch is a changed key. The user of a changeSorter defines epoch.
@@ -129,9 +131,8 @@ func (s *changeSorter) addChange(key []byte, epoch base.Epoch) {
 
 // selectChange has no effect if the pass already has the change.
 func (s *changeSorter) selectChange(key []byte, epoch base.Epoch) {
-	const epochMultiplier = 0x9e3779b97f4a7c15 // It spreads the consecutive epochs of one key.
 	mask := uint64(len(s.slots) - 1)
-	index := (xxhash.Sum64(key) + uint64(epoch)*epochMultiplier>>32) & mask
+	index := (xxhash.Sum64(key) + uint64(epoch)*hashMultiplier>>32) & mask
 	for ; s.slots[index] != 0; index = (index + 1) & mask {
 		if entry := s.entries[s.slots[index]-1]; entry.epoch == epoch && bytes.Equal(s.getKey(entry), key) {
 			return

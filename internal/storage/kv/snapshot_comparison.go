@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -60,13 +63,56 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 	if err != nil {
 		return nil, err
 	}
+	splitKey, err = findSplitKey(s.memory, prefix, func(visit func([]byte, base.Epoch)) error {
+		return pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
+			if visit(c.key, c.epoch); c.isReapplied || mayBeRewound(c) {
+				visit(c.key, base.MaxEpoch)
+			}
+		})
+	})
+	return splitKey, s.damage.observeError(s.record.Shard, err)
+}
+
+// groupFilter is a sparse bit set of the hashes of groups. Each entry has one word for the keys with a prefix, and one for the others.
+type groupFilter map[uint32]struct{ inside, outside uint64 }
+
+const (
+	groupFilterIndexBitCount = 17
+	// groupFilterEntrySize includes the spare capacity of the map.
+	groupFilterEntrySize = 56
+)
+
+func computeGroupHash(key []byte, epoch base.Epoch) (index uint32, mask uint64) {
+	hash := (xxhash.Sum64(topology.GetRoutingKey(key)) + uint64(epoch)) * hashMultiplier
+	return uint32(hash >> (64 - groupFilterIndexBitCount)), 1 << (hash >> 32 % 64)
+}
+
+// findSplitKey sorts only the changes of scan whose group may have keys both with and without prefix, because each
+// further buffer of the sort costs a scan.
+func findSplitKey(memory *membudget.Share, prefix []byte, scan func(visit func([]byte, base.Epoch)) error) (splitKey []byte, err error) {
+	filter, hasCandidate := groupFilter{}, false
+	err = scan(func(key []byte, epoch base.Epoch) {
+		index, mask := computeGroupHash(key, epoch)
+		entry := filter[index]
+		if bytes.HasPrefix(key, prefix) {
+			entry.inside |= mask
+		} else {
+			entry.outside |= mask
+		}
+		filter[index], hasCandidate = entry, hasCandidate || entry.inside&entry.outside != 0
+	})
+	if err != nil || !hasCandidate {
+		return nil, err
+	}
+	memory.Add(len(filter) * groupFilterEntrySize)
+	defer memory.Add(-len(filter) * groupFilterEntrySize)
 	var element []byte
 	var previous string
-	err = visitSortedChanges(s.memory, func(add func([]byte, base.Epoch)) error {
-		return pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
-			element = appendSplitElement(element[:0], c.key, prefix, c.epoch)
-			if add(element, 0); c.isReapplied || mayBeRewound(c) {
-				element = appendSplitElement(element[:0], c.key, prefix, base.MaxEpoch)
+	err = visitSortedChanges(memory, func(add func([]byte, base.Epoch)) error {
+		return scan(func(key []byte, epoch base.Epoch) {
+			index, mask := computeGroupHash(key, epoch)
+			if entry := filter[index]; entry.inside&entry.outside&mask != 0 {
+				element = appendSplitElement(element[:0], key, prefix, epoch)
 				add(element, 0)
 			}
 		})
@@ -81,7 +127,7 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 		previous = next.key
 		return splitKey == nil, nil
 	})
-	return splitKey, s.damage.observeError(s.record.Shard, err)
+	return splitKey, err
 }
 
 // makeRewindFilter returns a function that reports whether a restore or a revert may have made a change before end. That

@@ -1,12 +1,14 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
@@ -29,6 +31,29 @@ func TestSplitKeyAcrossPartsOfReapplication(t *testing.T) {
 		splitKey, err := image.FindSplitKey(firstEpoch, shard.epoch+1, []byte(prefix))
 		require.NoError(t, err)
 		require.Equal(t, expected, string(splitKey), prefix)
+	}
+}
+
+// The changes fill about ten buffers of a changeSorter.
+func TestSplitKeyOfLargeShardNeedsAtMostTwoScans(t *testing.T) {
+	const changeCount, memorySize = 50_000, 2 * minSortBufferSize
+	for _, insideCount := range []int{1, changeCount / 2, changeCount - 1} {
+		for siblingEpoch, expected := range map[base.Epoch]string{1: "b{tag}", 2: ""} {
+			budget, scanCount := membudget.New(memorySize), 0
+			splitKey, err := findSplitKey(budget.OpenShare(), []byte("a"), func(visit func([]byte, base.Epoch)) error {
+				scanCount++
+				visit([]byte("b{tag}"), siblingEpoch)
+				for index := range changeCount {
+					visit(fmt.Appendf(nil, "%s%0400d", map[bool]string{true: "a", false: "b"}[index < insideCount], index), 1)
+				}
+				visit([]byte("a{tag}"), 1)
+				return nil
+			})
+			require.NoError(t, err)
+			require.Equal(t, expected, string(splitKey))
+			require.LessOrEqual(t, scanCount, 2, "insideCount=%d", insideCount)
+			require.Zero(t, budget.GetUsedSize())
+		}
 	}
 }
 
