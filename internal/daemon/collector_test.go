@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
@@ -39,6 +42,14 @@ func TestFullCacheAndBuffersLeaveRoomOutsideHeap(t *testing.T) {
 		liveSize := cacheSize + bufferSize + otherSize
 		require.LessOrEqual(t, liveSize+computeBudgetedHeadroom(liveSize, cacheSize)+nonHeapSize, cacheSize*5/4+512<<20, "cacheSize=%d", cacheSize)
 	}
+}
+
+// liveSize is from the heap profile of a node whose feeds read a large window. Half of it is outside the buffer memory.
+func TestKnownIssueFeedsAfterLargeWritesExceedNodeMemory(t *testing.T) {
+	const cacheSize, liveSize, nonHeapSize = 32 << 20, 364 << 20, 128 << 20
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.LessOrEqual(t, liveSize+computeBudgetedHeadroom(liveSize, cacheSize)+nonHeapSize, int64(cacheSize*5/4+512<<20))
+	})
 }
 
 func TestEarlyCollectionRequiresUncollectedAllocations(t *testing.T) {

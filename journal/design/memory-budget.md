@@ -46,6 +46,17 @@ The last rule needed three corrections, each found by the peak of a test with 16
 What remains is charged, and fails a forwarded feed as `overloaded` if it exceeds seven eighths of the budget: partial transactions, which only the end of a window reveals, and one sum for each counter.
 The sums had no limit before, so a server now refuses a window that it passed by exceeding its memory.
 
+Sixteen feeds of one large window each needed 11 to 16 MB, which is more than the shares have together. A reader whose held parts fill its buffer before it has delivered anything now discards the window, and waits until at most three other shares hold memory.
+Stalled consumers hold memory too, so one waiter starts after each 10 s without an admission, and an admission lasts a minute. On a loaded machine:
+
+| Option | 16 feeds of one window at one node |
+|---|---|
+| No budget | All finished in 36 s, with 5,954 MiB |
+| Shares, without the retained values of delivered changes | 2 finished in 60 s, with 621 MiB. One feed alone took 4 s, and four took 14 s |
+| That, with admission (chosen) | All finished in 32 s with 634 MiB, and in a second run in 31 s with 701 MiB |
+
+The documented 552 MiB is still missed. The live heap was 364 MB, of which the readers had about half. The collector's limit assumes 64 MiB outside the cache and the buffers, but the write buffers alone had that much. The peak of 701 MiB had a live heap of only 298 MB, and is unexplained. With 30,000 transfers, all 16 finished in 6 s, with 630 MiB.
+
 On 6,000 shards, the command line read three backlogs three times with each binary, alternately, on a loaded machine. Its CPU time in seconds:
 
 | Backlog | Before | After |

@@ -45,3 +45,17 @@ func TestSharesLeaveMemoryToRequests(t *testing.T) {
 	require.True(t, budget.TryAcquire(1000))
 	require.False(t, budget.TryAcquire(1))
 }
+
+func TestStalledSharesAdmitOneWaiterPerTimeout(t *testing.T) {
+	budget := New(1000)
+	first, second := budget.OpenShare(), budget.OpenShare()
+	for range maxActiveCount {
+		require.True(t, first.TryAdmit(1))
+		budget.OpenShare().Add(1)
+	}
+	require.False(t, first.TryAdmit(1))
+	require.False(t, second.TryAdmit(1))
+	require.True(t, first.TryAdmit(1+admissionTimeout))
+	require.False(t, second.TryAdmit(1+admissionTimeout))
+	require.True(t, second.TryAdmit(1+2*admissionTimeout))
+}

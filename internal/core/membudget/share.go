@@ -1,8 +1,17 @@
 package membudget
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
+)
+
+const (
+	// maxActiveCount is the number of non-empty shares up to which TryAdmit succeeds at once.
+	maxActiveCount = 4
+	// After admissionTimeout without any admission, one Share is admitted beyond maxActiveCount, because the others may be stalled.
+	admissionTimeout = 10 * time.Second
 )
 
 // Share is the memory of a long-running reader. All shares together aim at half of the Budget, and stop growing at three
@@ -11,6 +20,8 @@ type Share struct {
 	budget   *Budget
 	size     int
 	isClosed bool
+	// refusedSince is the time of the first failed TryAdmit since the last admission of any Share, or zero.
+	refusedSince time.Duration
 }
 
 // OpenShare returns an empty Share, which the caller must close.
@@ -64,14 +75,38 @@ func (s *Share) GetTargetSize() int {
 	}
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
-	totalTarget, othersSize, activeCount := int(s.budget.capacity/2), 0, 1
+	totalTarget := int(s.budget.capacity / 2)
+	othersSize, activeCount := s.measureActiveShares()
+	freeSize := int(s.budget.capacity-s.budget.usedSize.Load()) + s.size
+	return max(min(totalTarget/activeCount, totalTarget-othersSize, freeSize), 0)
+}
+
+// measureActiveShares returns the size of the other shares, and the number of non-empty ones, which includes s. It needs the mutex.
+func (s *Share) measureActiveShares() (othersSize, activeCount int) {
 	for _, share := range s.budget.shares {
 		if share != s && share.size > 0 {
 			othersSize, activeCount = othersSize+share.size, activeCount+1
 		}
 	}
-	freeSize := int(s.budget.capacity-s.budget.usedSize.Load()) + s.size
-	return max(min(totalTarget/activeCount, totalTarget-othersSize, freeSize), 0)
+	return othersSize, activeCount + 1
+}
+
+// TryAdmit reports whether the owner should start work that is much slower with a small target size. Otherwise it
+// should release its memory and call TryAdmit again. now is a reading of its own monotonic clock.
+func (s *Share) TryAdmit(now time.Duration) bool {
+	if s == nil {
+		return true
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	s.refusedSince = cmp.Or(s.refusedSince, now)
+	if _, activeCount := s.measureActiveShares(); activeCount > maxActiveCount && now-s.refusedSince < admissionTimeout {
+		return false
+	}
+	for _, share := range s.budget.shares {
+		share.refusedSince = 0
+	}
+	return true
 }
 
 // CanGrow reports whether the owner may allocate size more bytes. The largest Share has a higher limit, so that

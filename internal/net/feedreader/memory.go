@@ -14,6 +14,8 @@ const (
 	// A Reader and its consumer's queue usually take up to bufferCount times the buffer size.
 	bufferCount   = 3
 	minBufferSize = 1 << 20
+	// admissionDuration bounds how often a Reader discards a window to wait for admission.
+	admissionDuration = time.Minute
 )
 
 // These approximate the memory of the named objects, apart from keys and values. A write has its share of a Change.
@@ -46,6 +48,23 @@ type memoryAccount struct {
 	chargedSize int
 	// blockedSince is zero unless the last call of allowsGrowth has failed.
 	blockedSince time.Duration
+	// isDeferred is set while the last call of tryAdmit has failed. No call fails before admittedUntil.
+	isDeferred    bool
+	admittedUntil time.Duration
+}
+
+// tryAdmit reports whether the Reader may read a window that fills its buffer. Otherwise it is woken for another attempt.
+func (m *memoryAccount) tryAdmit() bool {
+	now := m.caller.getTime()
+	if now < m.admittedUntil {
+		return true
+	}
+	if m.isDeferred = !m.share.TryAdmit(now); m.isDeferred {
+		m.caller.isDue(now + pollInterval)
+	} else {
+		m.admittedUntil = now + admissionDuration
+	}
+	return !m.isDeferred
 }
 
 func (m *memoryAccount) setSize(size int) {

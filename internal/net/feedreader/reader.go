@@ -129,7 +129,8 @@ func (r *Reader) advanceFeed() error {
 		return nil
 	}
 	windowSize := len(r.caller.router.GetTopology().Layouts)*shardOverhead + feed.MaxPageSize
-	if r.window == nil && len(r.snapshots) > 0 && !r.isUntilUnlisted() && r.memory.allowsGrowth(windowSize) {
+	isAdmitted := !r.memory.isDeferred || r.memory.tryAdmit()
+	if isAdmitted && r.window == nil && len(r.snapshots) > 0 && !r.isUntilUnlisted() && r.memory.allowsGrowth(windowSize) {
 		r.startWindow()
 	}
 	if r.window != nil {
@@ -279,6 +280,11 @@ func (r *Reader) deliverChanges() error {
 	}
 	if r.windowSpan > 1 && window.getRetainedSize() > window.bufferSize {
 		r.maxSpan = max(r.windowSpan/4, 1)
+		r.discardWindow()
+		return nil
+	}
+	// With a small buffer, the shards of such a window need many more pages. A few readers at a time finish all sooner.
+	if !r.isWindowExposed && window.isFull() && !r.memory.tryAdmit() {
 		r.discardWindow()
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 	"weak"
@@ -198,6 +199,26 @@ func TestWaitingFeedLeavesMemoryToRequests(t *testing.T) {
 	})
 }
 
+// All sixteen cannot hold their part of the window at once.
+func TestSixteenFeedsFinishLargeWindow(t *testing.T) {
+	runClusterWithShards(t, 1000, func(t *testing.T, c *testCluster) {
+		c.addLargeTransactions(20, 20, 30, 600)
+		c.addEpoch(0)
+		budget := membudget.New(32 << 20)
+		var readers sync.WaitGroup
+		for range 16 {
+			readers.Go(func() {
+				share := budget.OpenShare()
+				defer share.Close()
+				events, err := c.readAll(Options{Memory: share, RetryTimeout: 10 * time.Second}, func(*Reader, []Event) { time.Sleep(10 * time.Millisecond) })
+				assert.ErrorIs(t, err, ErrFinished)
+				assert.Len(t, listPositions(events), len(events)-c.transferCount)
+			})
+		}
+		readers.Wait()
+	})
+}
+
 func TestReaderRetainsNoDeliveredValue(t *testing.T) {
 	runClusterWithShards(t, 2000, func(t *testing.T, c *testCluster) {
 		c.addLargeTransactions(40, 64, 1, 16<<10)
@@ -211,7 +232,7 @@ func TestReaderRetainsNoDeliveredValue(t *testing.T) {
 		}
 		clear(events)
 		runtime.GC()
-		require.Zero(t, len(slices.DeleteFunc(values, func(value weak.Pointer[byte]) bool { return value.Value() == nil })))
+		require.Empty(t, slices.DeleteFunc(values, func(value weak.Pointer[byte]) bool { return value.Value() == nil }))
 		runtime.KeepAlive(window)
 	})
 }
