@@ -68,6 +68,25 @@ func TestAsyncStateReleasesBlockedWrite(t *testing.T) {
 	require.Panics(t, func() { c.leader.SetIdentity(identity) })
 }
 
+// The gate replaces the state ID of each response that it holds, so the barrier is released before the commit.
+func TestUnheldResponseCarriesCommitTimeState(t *testing.T) {
+	c := newTestCluster(t)
+	c.secondary.isDisconnected = true
+	c.submitWrite(c.leader, 0)
+	c.runFor(time.Second)
+
+	identity := c.leader.identity
+	identity.StateID = identity.StateID.GetNextAsync()
+	c.leader.gate.SetBarrierPhase(identity.StateID, mode.BarrierRelease)
+	require.Empty(t, c.responses)
+	c.leader.SetIdentity(identity)
+	c.runUntilIdle()
+	response := c.takeResponse()
+	require.Equal(t, command.CodeOK, response.Code)
+	require.Equal(t, identity.StateID, response.StateID)
+	require.False(t, response.BothSites)
+}
+
 func TestAcknowledgmentBelowCommitStateIDPanics(t *testing.T) {
 	c := newTestCluster(t)
 	c.secondary.isDisconnected = true

@@ -187,12 +187,15 @@ func TestReplicaThatLagsAtFinalizationStoresSameRemovedValues(t *testing.T) {
 		data := command.AppendCommand(nil, &command.Command{Writes: writes})
 		entries = append(entries, raft.Entry{Index: base.LogIndex(index + 1), Term: 1, Epoch: 1, Data: data})
 	}
-	leader, follower := buildVersionedStore(t, version.V5, entries), buildVersionedStore(t, version.V6, entries)
-	leader.RaiseVersion(version.V6)
-	log := startRemoval(t, entries, 1)
-	log.completeRemoval(leader)
-	log.applyTo(follower)
-	require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2))
+	// A step of version.V6 contains the intermediate value. A step of version.V5 refers to the follower's own record of it.
+	for _, stepVersion := range []version.Version{version.V5, version.V6} {
+		leader, follower := buildVersionedStore(t, version.V5, entries), buildVersionedStore(t, version.V6, entries)
+		leader.RaiseVersion(stepVersion)
+		log := startRemoval(t, entries, 1)
+		log.completeRemoval(leader)
+		log.applyTo(follower)
+		require.Equal(t, readStoredUnits(t, leader, 2), readStoredUnits(t, follower, 2), "stepVersion=%d", stepVersion)
+	}
 }
 
 // The follower keeps no short intermediate value of a recorded command, but the leader's history of version.V5 needs it.

@@ -24,6 +24,9 @@ func TestSuccessfulRetryOfRemovedPutIsSkipped(t *testing.T) {
 		removed := []*sim.Operation{s.CommitTransaction(s.MakePut("single0", 0)), s.CommitTransaction(s.MakePut("first0", 0), s.MakePut("second0", 0))}
 		s.RunFor(100 * time.Millisecond)
 		file := exportRemoval(s)
+		for line := range bytes.Lines(file) { // The skip alone proves no command: TestSuccessfulRetryOfMergedPutIsSkipped has none.
+			require.Contains(t, string(line), `"command":true`)
+		}
 		s.ResumeWrites()
 		for _, operation := range removed {
 			require.False(t, s.RetryTransaction(operation).Replayed)
