@@ -32,6 +32,8 @@ type leadership struct {
 
 	// unconfirmedIndex is that of the term's first entry, or zero once each member in the other site is known to hold it.
 	unconfirmedIndex base.LogIndex
+	// firstAddedSerial is the lowest serial number of a member that this term adds.
+	firstAddedSerial uint32
 	// oneSiteConfig is the term's first configuration if the shard then had only one site. Its members confirm that entry instead.
 	oneSiteConfig *raft.Config
 	// removalExpiresAt ends the unconfirmedRemovalDuration, or is zero.

@@ -154,6 +154,8 @@ func (r *replica) reserveStep(step *membership.Step, view *membership.View) bool
 		return p.control.reserveStep(p.now, r.getStepLinkSize())
 	case r.group.HasPendingConfig() || !r.group.HasCommittedInTerm():
 		return false
+	case step.Config != nil && r.shouldDeferRemoval(step.Config):
+		return false // No rejection would be final for unconfirmedRemovalDuration.
 	case step.TransferTo != 0 && p.isCatchingUpLocally(step.TransferTo.GetNode()):
 		return false // The writes of the shard would wait behind the backlog of the node's other shards.
 	case step.TransferTo != 0 && p.isSlow && p.getPeer(step.TransferTo.GetNode()).UnshiftedEchoedAt < p.slownessChangedAt:

@@ -24,6 +24,9 @@ const unconfirmedRemovalDuration = kv.DefaultDeduplicationWindow + recoverytoken
 // confirmationTimeout is how long after the start of a term its reachable members usually hold its first entry.
 const confirmationTimeout = time.Second
 
+// maxRemovalDelay is how long after the start of a term the removal of a reachable member waits for its confirmation.
+const maxRemovalDelay = 10 * time.Second
+
 func (r *replica) isInOtherSite(member raft.Member) bool {
 	return member.Site != r.partition.options.Self.Site
 }
@@ -45,7 +48,7 @@ func (r *replica) markTermUnconfirmed() {
 		node := p.topology.FindNode(id)
 		return node != nil && node.Site != p.options.Self.Site
 	}
-	r.leadership.unconfirmedIndex = r.group.GetLastID().Index
+	r.leadership.unconfirmedIndex, r.leadership.firstAddedSerial = r.group.GetLastID().Index, r.group.GetConfig().NextSerial
 	if !slices.ContainsFunc(r.getMembers(), r.isInOtherSite) && !slices.ContainsFunc(layout[:], isRemote) {
 		r.leadership.oneSiteConfig = r.group.GetConfig()
 	}
@@ -58,9 +61,8 @@ func (r *replica) markTermUnconfirmed() {
 // the term. The group refuses it while an earlier change is pending.
 func (r *replica) proposeConfig(target *raft.Config) {
 	p, expiresAt := r.partition, r.leadership.removalExpiresAt
-	if slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
-		return target.FindMember(member.ID) == nil && r.isInOtherSite(member) && !r.hasConfirmedTerm(member)
-	}) {
+	r.updateConfirmation() // A member that target adds has acknowledged nothing.
+	if slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool { return r.isUnconfirmedRemoval(target, member) }) {
 		expiresAt = p.now.Add(unconfirmedRemovalDuration)
 	}
 	target = target.Clone()
@@ -69,6 +71,19 @@ func (r *replica) proposeConfig(target *raft.Config) {
 		r.leadership.removalExpiresAt = expiresAt
 	}
 	r.markDirty()
+}
+
+// isUnconfirmedRemoval reports whether target omits member, which may hold entries of an earlier term in the other site.
+func (r *replica) isUnconfirmedRemoval(target *raft.Config, member raft.Member) bool {
+	return target.FindMember(member.ID) == nil && r.isInOtherSite(member) && !r.hasConfirmedTerm(member) &&
+		member.ID.GetSerial() < r.leadership.firstAddedSerial
+}
+
+// shouldDeferRemoval reports whether target removes a member that is likely to confirm the term soon.
+func (r *replica) shouldDeferRemoval(target *raft.Config) bool {
+	return r.partition.now.Sub(r.leadership.startedAt) < maxRemovalDelay && slices.ContainsFunc(r.getMembers(), func(member raft.Member) bool {
+		return r.isUnconfirmedRemoval(target, member) && r.IsReachable(member.ID)
+	})
 }
 
 // hasExpiredRemoval reports whether proposeConfig would clear raft.Config.HasUnconfirmedRemoval.
@@ -84,6 +99,12 @@ func (r *replica) hasConfirmedTerm(member raft.Member) bool {
 // mayHaveRevivableEntries reports whether a replica in the other site, or in the only one, may hold entries that the
 // leader's log lacks.
 func (r *replica) mayHaveRevivableEntries() bool {
+	r.updateConfirmation()
+	return r.leadership.unconfirmedIndex != 0 || r.partition.now < r.leadership.removalExpiresAt
+}
+
+// updateConfirmation clears unconfirmedIndex if every member that must confirm the term has done so.
+func (r *replica) updateConfirmation() {
 	l := r.leadership
 	isUnconfirmed := func(member raft.Member) bool {
 		isRelevant := r.isInOtherSite(member)
@@ -96,7 +117,6 @@ func (r *replica) mayHaveRevivableEntries() bool {
 	if (l.oneSiteConfig != nil || slices.ContainsFunc(members, r.isInOtherSite)) && !slices.ContainsFunc(members, isUnconfirmed) {
 		l.unconfirmedIndex = 0
 	}
-	return l.unconfirmedIndex != 0 || r.partition.now < l.removalExpiresAt
 }
 
 // expectsConfirmation reports whether mayHaveRevivableEntries of term is about to become false, or is for another leader to decide.

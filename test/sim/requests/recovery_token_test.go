@@ -110,6 +110,16 @@ func sendWithClaim(c *sim.Cluster, write command.Command, shard base.ShardID, cl
 	return response
 }
 
+// retryWithClaim repeats sendWithClaim after CodeLeadershipLost, as a router does. A leader sends that code instead of a
+// rejection until the secondary members have confirmed its term.
+func retryWithClaim(c *sim.Cluster, write command.Command, shard base.ShardID, claim recoverytoken.Claim) *command.Response {
+	for startedAt := c.GetTime(); ; c.RunFor(time.Millisecond) {
+		if response := sendWithClaim(c, write, shard, claim); response.Code != command.CodeLeadershipLost || c.GetTime()-startedAt > time.Second {
+			return response
+		}
+	}
+}
+
 // makeEmptyDelete returns a write that is applied, and changes no key.
 func makeEmptyDelete(c *sim.Cluster, shard base.ShardID, requestID string) command.Command {
 	return command.Command{RequestID: []byte(requestID), Writes: []command.Write{{Key: append(c.GetKeyPrefix(shard), "absent"...), Delete: true}}}
@@ -180,13 +190,12 @@ func TestLaterLeaderOfRecoveredShardRefusesEarlierCall(t *testing.T) {
 					require.Contains(t, c.GetSite(simtest.East), c.FindLeader(0))
 				}
 				require.Equal(t, token, fetchToken(c, 0))
-				c.RunFor(100 * time.Millisecond) // Until the secondary members have confirmed the term, the leader has a rejection repeated.
-				refusal := sendWithClaim(c, write, 0, recoverytoken.Claim{Token: earlierToken})
+				refusal := retryWithClaim(c, write, 0, recoverytoken.Claim{Token: earlierToken})
 				require.Equal(t, command.CodeNotServing, refusal.Code)
 				require.Positive(t, refusal.ClaimRefusal.Age)
 				require.Less(t, refusal.ClaimRefusal.Age, c.GetTime()-startedAt)
-				require.Equal(t, command.StatusRecoveryTokenChanged, sendWithClaim(c, write, 0, makeTokenCondition(earlierToken)).Result.Status)
-				require.Equal(t, command.StatusApplied, sendWithClaim(c, write, 0, recoverytoken.Claim{Token: token}).Result.Status)
+				require.Equal(t, command.StatusRecoveryTokenChanged, retryWithClaim(c, write, 0, makeTokenCondition(earlierToken)).Result.Status)
+				require.Equal(t, command.StatusApplied, retryWithClaim(c, write, 0, recoverytoken.Claim{Token: token}).Result.Status)
 			})
 		})
 	}
