@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"net/http"
+	"os"
+	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/status"
 
@@ -12,12 +15,14 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
+	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
-// startRejectingCluster returns the leader of a shard with layout, which answers each write with response.
-func startRejectingCluster(t *testing.T, layout topology.Layout, response command.Response) *servertest.Node {
+// startRejectingCluster returns a cluster of one shard with layout, whose first node answers each write with response.
+func startRejectingCluster(t *testing.T, layout topology.Layout, response command.Response) *servertest.Cluster {
 	cluster := servertest.StartWithLayouts(t, topology.SlotCount, []topology.Layout{layout})
 	upgraded := *cluster.Nodes[0].GetTopology()
 	upgraded.ClusterVersion, upgraded.Version = version.V6, upgraded.Version+1
@@ -26,7 +31,7 @@ func startRejectingCluster(t *testing.T, layout topology.Layout, response comman
 	}
 	response.Result.Status = command.StatusConditionFailed
 	cluster.Nodes[0].Intercept(func(*command.Request, func() *command.Response) *command.Response { return new(response) })
-	return cluster.Nodes[0]
+	return cluster
 }
 
 // A load balancer can deliver an earlier call after a promotion, on a new connection.
@@ -53,7 +58,7 @@ func TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply(t *testing.T) {
 		"revivable aborted attempt":   {oneSite, command.Response{Result: abortedAttempt, MayBeRevived: true}, "", client.OutcomeUnknown, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			node := startRejectingCluster(t, test.layout, test.response)
+			node := startRejectingCluster(t, test.layout, test.response).Nodes[0]
 			failure := readFailure(t, sendRaw(t, node, "PUT /v1/kv/a\nIf-None-Match: *"+test.headers, ""), http.StatusPreconditionFailed)
 			require.Equal(t, test.expectedOutcome, failure.Outcome)
 			require.Equal(t, test.isCallNotApplied, failure.CallNotApplied)
@@ -63,7 +68,7 @@ func TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply(t *testing.T) {
 
 func TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 	t.Parallel()
-	node := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
+	node := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{}).Nodes[0]
 	connection, err := rpc.Endpoints{}.Dial(node.Addresses.GRPC)
 	require.NoError(t, err)
 	defer connection.Close()
@@ -72,4 +77,37 @@ func TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 	require.Len(t, details, 1)
 	require.EqualValues(t, client.OutcomeUnknown, details[0].(*twinkvv1.Error).Outcome)
 	require.True(t, details[0].(*twinkvv1.Error).CallNotApplied)
+}
+
+// The CLI uses this client. An earlier HTTP call with the request ID and without a token can arrive after a promotion.
+func TestKnownIssueGoRetryOfTokenlessCallIsFinalOutsideSync(t *testing.T) {
+	t.Parallel()
+	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
+	_, err := cluster.Connect(client.Options{}).Commit(t.Context(), &client.Transaction{
+		RequestID: []byte("id"), Conditions: []client.Condition{{Key: []byte("a")}}, Writes: []client.Write{{Key: []byte("a")}},
+	})
+	var rejection *client.Error
+	require.ErrorAs(t, err, &rejection)
+	require.Equal(t, client.CodeConditionFailed, rejection.Code)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, client.OutcomeUnknown, rejection.Outcome) })
+}
+
+// The first call with a generated request ID gets call_not_applied, so its rejection is final.
+func TestKnownIssuePythonClientIgnoresCallNotApplied(t *testing.T) {
+	t.Parallel()
+	const script = `
+import sys
+from twinkv_client import Client, Transaction, TwinkvError
+try:
+    Client([sys.argv[1]], retry_timeout=5).commit(Transaction(if_recovery_token=100000000).require_absent("a").put("a", "1"))
+except TwinkvError as error:
+    print(type(error).__name__, error)
+`
+	node := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{MayBeRevived: true}).Nodes[0]
+	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script, "http://"+node.Addresses.HTTP)
+	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python")
+	output, err := python.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "code=condition_failed")
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, string(output), "RejectedError") })
 }

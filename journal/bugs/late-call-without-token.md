@@ -21,6 +21,9 @@ That matches a test in which a replayed rejection stayed unknown after a power l
 
 **What remains.** A recovery that lacks every replica with the rejection loses it, as it loses the sync writes beside it: `TestLimitLateCallWithoutTokenOutlivesLostSyncRejection`. Only the first or the third option avoids that.
 
+A retry through the CLI or the Go client is still called final: `TestKnownIssueGoRetryOfTokenlessCallIsFinalOutsideSync`. Dropping the condition on `InputAge` would close that.
+It was not built, because every Go program with its own request IDs and no explicit token would then get `outcome-unknown` outside sync, and would have to read `IsCallNotApplied`.
+
 **Test.** `TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply`, `TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall`, and `TestRejectionWithoutTokenIsFinalUnlessPromotionCanDropIt` on real processes.
 
 **Cost.** A program with its own request IDs that sends no token and ignores the flag repeats each rejected write until sync returns. The changelog has the upgrade step.

@@ -18,6 +18,10 @@ A retry cannot follow its first attempt by more. The leader clears the flag when
 **In sync.** The first fix exempted a rejection that both sites held. But a promotion without the secondary voter continues from the learner, and one without both from a replaced replica, and either may have missed the term.
 The exemption is gone. A learner confirms up to 40 ms after the voter, so for the first second of a term, a leader whose unconfirmed members are reachable makes the sender repeat the write instead.
 
+**Moves.** A model-run independent test then found those 20 minutes without any fault: in 6 to 16 of 256 shards after concurrent drains in both sites, and in 32 after an added node had died.
+A new leader removed a reachable learner before its acknowledgment, and a learner that the term had added counted as unconfirmed. Such a removal now waits for up to 10 s from the election, and a member added in the term needs no confirmation to be removed.
+`TestRejectionIsFinalAfterDrainOfLearnerDuringElection` and `TestRejectionIsFinalAfterRemovalOfLearnerOfSameTerm` fail without that. The Python and Java clients still ignore `call_not_applied`: `TestKnownIssuePythonClientIgnoresCallNotApplied`.
+
 **Test.** `TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner`, `TestRejectionInSyncIsNotFinalWithoutLearner`, `TestRejectionInSyncIsFinalRightAfterElection` and `TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired`.
 
 **Cost.** The absence of that member and those 20 minutes, in every mode, in shards that changed their leader while a secondary member was away. One bit in a configuration, from cluster version 6 on.
