@@ -171,6 +171,8 @@ const (
 	StatusWriteObsolete Status = 50
 	// StatusRetriedDependent is StatusRetried for a home whose write at FailedCondition has StatusDependent.
 	StatusRetriedDependent Status = 51
+	// StatusRecoveredDependent is StatusPartRecovered for a part whose write at FailedCondition has StatusDependent.
+	StatusRecoveredDependent Status = 52
 	// StatusRecoveryTokenChanged means that the request ID of a ReplayOnly has no result, and nothing was written. Clients receive
 	// this value, so it is fixed.
 	StatusRecoveryTokenChanged Status = 64

@@ -187,6 +187,7 @@ type Reapplication struct {
 	// OverridesRejection belongs to ReapplyForce. It is set if the operator has seen the conflict as StatusRequestIDReused.
 	OverridesRejection bool
 	// IsRepair belongs to the ReapplyForce of a multi-tag transaction that has had StatusRetried. It executes only erased writes.
+	// In a ReapplyListParts it says that the promoted site has executed all Writes.
 	IsRepair bool
 	// FollowsDiscardedRewind belongs to the ReapplyForce of a revert. Its writes lead to its target only from the result of the discarded one.
 	FollowsDiscardedRewind bool

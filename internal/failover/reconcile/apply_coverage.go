@@ -37,7 +37,7 @@ func (c *applyCoverage) addTransaction(t *Transaction, previous base.Version) {
 // addMultiTagTransaction follows the outcome of m, because only its shards know which parts a retained intent has written.
 func (c *applyCoverage) addMultiTagTransaction(m *multiTagTransaction) {
 	// The home cannot tell a retained attempt of the same request from a retry. The receipts of the other shards can.
-	if m.checks != nil && m.canAskHome() && m.isWhollyPresent() && m.countPresentParts() > 0 {
+	if m.checks != nil && m.canAskHome() && (m.isWhollyPresent() || m.isListedAsDependent()) && m.countPresentParts() > 0 {
 		return
 	}
 	for index, part := range m.parts {

@@ -282,6 +282,7 @@ func (r *applyRun) settleTransactions(transactions []*multiTagTransaction, rank 
 	var listings, expirations, confirmations []*reapplier.Queue
 	for _, m := range transactions {
 		conflict, err := r.findRetriedDependency(m)
+		m.isErasable = conflict.status != 0
 		if err == nil && conflict.status == 0 && (m.isWhollyPresent() || m.hasNoAbsentWrite()) {
 			if r.window.summary.SkippedCount++; (m.countPresentParts() > 0 || m.parts[0].Part.IsHome() || m.isWhollyPresent()) && !r.window.isDryRun {
 				confirmations = append(confirmations, m.makeConfirmation())
@@ -351,13 +352,15 @@ func (r *applyRun) handleExpiredCounters(m *multiTagTransaction) (queues []*reap
 	return queues
 }
 
-// findRetriedDependency finds a part of a retried transaction that the resolution of an earlier conflict may erase.
+var dependentStatuses = []command.Status{command.StatusDependent, command.StatusRetriedDependent, command.StatusRecoveredDependent}
+
+// findRetriedDependency finds a part of an executed transaction that the resolution of an earlier conflict may erase.
 func (r *applyRun) findRetriedDependency(m *multiTagTransaction) (multiTagConflict, error) {
-	if !m.isRetried() || r.findWithheldReason(m) != "" || m.countPresentParts() > 0 {
+	if !m.isRetried() && !m.isRecovered() || r.findWithheldReason(m) != "" {
 		return multiTagConflict{}, nil
 	}
 	for index, part := range m.parts {
-		if check := m.getCheck(index); check.Status == command.StatusDependent || check.Status == command.StatusRetriedDependent {
+		if check := m.getCheck(index); slices.Contains(dependentStatuses, check.Status) {
 			return multiTagConflict{status: command.StatusDependent, partIndex: index, writeIndex: check.FailedCondition}, nil
 		}
 		if isBlocked, err := r.outlines[part.Shard].getGroup().conflicts.blocksTransaction(part); isBlocked && r.window.isDryRun || err != nil {
@@ -448,7 +451,7 @@ func (r *applyRun) reportConflict(m *multiTagTransaction, found multiTagConflict
 // part also postpones all later transactions.
 func (r *applyRun) blockParts(m *multiTagTransaction, status command.Status) (queues []*reapplier.Queue, _ error) {
 	for index, part := range m.parts {
-		if m.isPresent(index) || part.withheldReason.GetKind() == KindPostponed {
+		if !m.needsListing(index) || part.withheldReason.GetKind() == KindPostponed {
 			continue
 		}
 		if err := r.outlines[part.Shard].getGroup().conflicts.addTransaction(part); err != nil {

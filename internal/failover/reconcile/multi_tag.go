@@ -19,6 +19,8 @@ type multiTagTransaction struct {
 	result command.Result
 	// checks is parallel to parts. The element of a shard that was not asked has no results.
 	checks []*reapplier.Queue
+	// isErasable is set if the promoted site has executed the transaction, and a part depends on a conflict.
+	isErasable bool
 	// exportedWrites has, by the index of its part, the writes that replaceExpiredSum has changed.
 	exportedWrites map[int][]command.ExportedWrite
 }
@@ -163,14 +165,14 @@ func encodePart(shard base.ShardID, header command.Reapplication) command.Reappl
 // makeListing returns the command.ReapplyListParts for the parts of m that are absent, and the conflict of the write at
 // writeIndex in the part at partIndex.
 func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writeIndex int) command.Reapplication {
-	listing := command.Reapplication{Action: command.ReapplyListParts, WithheldStatus: status}
+	listing := command.Reapplication{Action: command.ReapplyListParts, WithheldStatus: status, IsRepair: m.isErasable}
 	listing.Generation, listing.IsCommand, listing.Epoch, listing.Part.PartCount = m.parts[0].Generation, true, m.getEpoch(), len(m.parts)
 	listing.SetID(m.parts[0].GetID())
 	for index, part := range m.parts {
 		if index == partIndex {
 			listing.FirstWriteIndex = len(listing.Writes) + writeIndex
 		}
-		if listing.Version = max(listing.Version, part.Version); !m.isPresent(index) {
+		if listing.Version = max(listing.Version, part.Version); m.needsListing(index) {
 			listing.Writes, listing.Requests = append(listing.Writes, part.Writes...), append(listing.Requests, part.Requests...)
 		}
 	}
@@ -197,7 +199,19 @@ func (m *multiTagTransaction) getCheck(index int) command.Result {
 
 // isPresent reports whether the promoted shard has the part at index without this export.
 func (m *multiTagTransaction) isPresent(index int) bool {
-	return m.parts[index].isRetained || m.getCheck(index).Status == command.StatusPartRecovered
+	status := m.getCheck(index).Status
+	return m.parts[index].isRetained || status == command.StatusPartRecovered || status == command.StatusRecoveredDependent
+}
+
+// needsListing reports whether a resolution may have to write the part at index.
+func (m *multiTagTransaction) needsListing(index int) bool {
+	return m.isErasable || !m.isPresent(index)
+}
+
+// isRecovered reports whether retained entries have performed all writes of m, and the home has not closed it as a retry.
+func (m *multiTagTransaction) isRecovered() bool {
+	return m.hasNoAbsentWrite() && m.getCheck(0).Status != command.StatusApplied && m.getCheck(0).Status != command.StatusDiscarded &&
+		(!m.isPresent(0) || !m.getCheck(0).Replayed)
 }
 
 // canAskHome reports whether the exports have a part of the home that the promotion has not retained.
@@ -224,6 +238,11 @@ func (m *multiTagTransaction) isWhollyPresent() bool {
 		}
 	}
 	return isRetried
+}
+
+// isListedAsDependent reports whether an earlier run has listed m with command.StatusDependent.
+func (m *multiTagTransaction) isListedAsDependent() bool {
+	return m.getCheck(0).Replayed && m.getCheck(0).Status == command.StatusDependent
 }
 
 func (m *multiTagTransaction) countPresentParts() (count int) {

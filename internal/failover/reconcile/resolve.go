@@ -189,7 +189,7 @@ func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle 
 		return r.window.queueExecution(newCommandQueue(item.Shard, &query), func(result command.Result) error {
 			if result.Status == command.StatusPartRecovered {
 				if result.Status = item.Status; !mayLackParts {
-					result.Status = command.StatusPresenceUnknown
+					result.Status = command.StatusPartsMissing
 				}
 			}
 			return handle(result)
@@ -222,13 +222,7 @@ func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle 
 		}
 		parts[index] = encodePart(shard, header)
 	}
-	return r.window.queueExecution(reapplier.NewTransactionQueue(parts), func(result command.Result) error {
-		if next := findNextAttempt(t, result, writesByShard[base.ShardID(result.Version)]); next != nil {
-			r.repetitions = append(r.repetitions, func() error { return r.queueMultiTag(item, listed, next, handle) })
-			return nil
-		} else if t.IsRepair {
-			return handle(result)
-		}
+	finish := func(result command.Result) error {
 		isRelisted := result.Status == command.StatusRequestIDReused || result.Status == command.StatusPresenceUnknown
 		if isRelisted || result.Status == command.StatusApplied && result.Replayed {
 			update := listed.Reapplication
@@ -240,13 +234,38 @@ func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle 
 			r.updates = append(r.updates, newCommandQueue(item.Shard, &update))
 		}
 		return handle(result)
+	}
+	return r.window.queueExecution(reapplier.NewTransactionQueue(parts), func(result command.Result) error {
+		next, handleNext := findNextAttempt(t, result, writesByShard[base.ShardID(result.Version)]), handle
+		switch {
+		case next == nil && t.IsRepair:
+			return handle(result)
+		case next == nil:
+			return finish(result)
+		case next.IsRepair != t.IsRepair:
+			handleNext = func(repaired command.Result) error {
+				if repaired.Status == command.StatusPartsMissing { // The home knows of no execution.
+					if result.Status == command.StatusRetried { // A promotion has dropped it since.
+						return handle(command.Result{Status: command.StatusPresenceUnknown})
+					}
+					return finish(result)
+				}
+				return handle(repaired)
+			}
+		}
+		r.repetitions = append(r.repetitions, func() error { return r.queueMultiTag(item, listed, next, handleNext) })
+		return nil
 	})
 }
+
+// receiptStatuses are those with which a shard rejects a part that it may have written. That rejection can arrive before the
+// command.StatusRetried of the home.
+var receiptStatuses = []command.Status{command.StatusPartsMissing, command.StatusPresenceUnknown}
 
 // findNextAttempt returns the transaction to execute after t has had result, or nil. writes are those of the shard with a rejection.
 func findNextAttempt(t *Transaction, result command.Result, writes []command.ExportedWrite) *Transaction {
 	switch {
-	case result.Status == command.StatusRetried && !t.IsRepair:
+	case (result.Status == command.StatusRetried || slices.Contains(receiptStatuses, result.Status)) && !t.IsRepair:
 		repair := *t
 		repair.IsRepair = true
 		return &repair

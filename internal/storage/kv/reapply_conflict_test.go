@@ -131,15 +131,18 @@ func TestTombstonesWithMarkerLastForTwoPromotions(t *testing.T) {
 func TestDivergedKeyConflicts(t *testing.T) {
 	runWithEachFormat(t, func(t *testing.T, shard *promotedShard) {
 		require.Equal(t, command.StatusApplied, shard.reapplyRequest(5, "retained", conditionalRules))
-		expectedRetry, expectedPut := command.StatusApplicable, command.StatusApplicable
+		expectedPut := command.StatusApplicable
 		if shard.legacy == nil {
-			expectedRetry, expectedPut = command.StatusApplied, command.StatusDiverged
+			expectedPut = command.StatusDiverged
 		}
 		rules := command.ReapplicationRules{FirstDiverged: 4, LastDiverged: 6, IsCommand: true}
 		require.Equal(t, command.StatusDiverged, shard.previewRequest(9, "other", rules))
-		require.Equal(t, expectedRetry, shard.previewRequest(9, "retained", rules))
+		require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "retained", rules), "it may depend on a conflict of the dry run")
 		rules.IsUnconditional = true
 		require.Equal(t, expectedPut, shard.previewRequest(9, "other", rules))
+		if shard.legacy == nil { // The key has a diverged value, so only a skipped transaction has no conflict.
+			require.Equal(t, command.StatusApplied, shard.reapplyRequest(9, "retained", rules))
+		}
 	})
 }
 

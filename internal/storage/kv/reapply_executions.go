@@ -77,7 +77,7 @@ func (s *reapplyShard) ListExecutions(
 		default:
 			successes, executions = append(successes, *record), append(executions, reapply.Execution{
 				Version: record.Result.Version, IsImported: record.IsImported, IsReapplied: record.GetEntryVersion() != record.Result.Version,
-				PastEpochs: record.PastEpochs,
+				EntryVersion: record.GetEntryVersion(), PastEpochs: record.PastEpochs,
 			})
 		}
 	})
@@ -125,7 +125,7 @@ func (s *reapplyShard) listReceiptExecutions(
 	for _, receipt := range receipts {
 		if isSelected(computeEndedGeneration(base.MakeRecoveryTerm(receipt.HomeRecoveryNumber)) + 1) {
 			records = append(records, receipt.MakeRequestRecord(fingerprint))
-			executions = append(executions, reapply.Execution{Version: receipt.Version, PastEpochs: receipt.PastEpochs})
+			executions = append(executions, reapply.Execution{Version: receipt.Version, EntryVersion: receipt.Version, PastEpochs: receipt.PastEpochs})
 		}
 	}
 	return executions, cmp.Or(err, s.markRewoundExecutions(executions, records, keys))

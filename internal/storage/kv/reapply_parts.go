@@ -37,7 +37,7 @@ func (s *transactionShard) CheckReapplication(candidate *transaction.Intent) (re
 		result, err = transaction.CheckPart(part)
 		return err
 	})
-	if err != nil || result.Status != command.StatusApplicable {
+	if err != nil || result.Status != command.StatusApplicable || part.IsRepair { // A repair has compared the receipts with its keys.
 		return result, err
 	}
 	isWritten, err := s.hasLaterReceipt(candidate, part.Generation)

@@ -82,12 +82,16 @@ func (t *Transaction) checkLostRecords(*command.Reapplication) (conflict, error)
 
 // checkEarlierConflicts finds a key whose exported value builds on a write that was not installed.
 func (t *Transaction) checkEarlierConflicts(part *command.Reapplication) (conflict, error) {
-	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+	found, err := checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		earlier, err := t.loadKeyConflict(write.Key)
 		isLater := t.header.IsMultiTag() && earlier.transaction >= t.header.Version // No position orders the parts.
 		isIndependent := earlier.transaction == 0 || isLater || earlier.hasOnlyDeltas && t.isCommutative(write)
 		return selectStatus(!isIndependent, command.StatusDependent), err
 	})
+	if found.isSet() || err != nil {
+		return found, err
+	}
+	return t.checkErasedRetry(part)
 }
 
 // loadKeyConflict includes the conflicts of the export that has the undone transactions of this one.

@@ -8,7 +8,7 @@
 //   - All writes and request IDs of a transaction are installed, or none. They keep their versions, except for an addition
 //     to another value than in the old site (deltas.go). No version of a key falls, or stands for two values.
 //   - A transaction whose request a retry or a retained entry has executed is neither installed nor resolved (presence.go). If the
-//     shard cannot tell, that is a conflict, and no resolution repeats an addition of it. The exception is a retry that the
+//     shard cannot tell, that is a conflict, and no resolution repeats an addition of it. The exception is an execution that the
 //     resolution of an earlier transaction has erased, whose erased writes its own resolution repeats (erased_retries.go).
 //   - No resolution adds to the value of a later put or delete that a retry has executed (listed_replacements.go).
 //   - A diverged entry counts like the command of a client. A retained intent does not, once its export has confirmed it.

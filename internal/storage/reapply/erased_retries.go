@@ -7,15 +7,11 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
-// A client's retry can execute a dropped transaction before the resolution of an earlier put or delete of its key, which then
-// erases that write. So the work list has such a transaction although it is present, and its resolution repairs it: it executes
-// the erased writes again. A shard answers command.StatusWriteObsolete for any other write, and the sender omits that key.
+// A shard can execute a dropped transaction before the resolution of an earlier put or delete of its key, which then erases that
+// write. So the work list has such a transaction although it is present, and its resolution repairs it: it executes the erased
+// writes again. A shard answers command.StatusWriteObsolete for any other write, and the sender omits that key.
 
-// replacedSuffix ends the ID of the record of the last resolution that has put or deleted a key. Transaction is the version of that
-// write, and Payload is the version of the transaction in its export.
-const replacedSuffix = "\x17"
-
-// erasure says whether the resolution of an earlier transaction has replaced a write of a client's retry.
+// erasure says whether an earlier transaction has replaced a write of a retry.
 type erasure uint8
 
 const (
@@ -25,29 +21,30 @@ const (
 	erasureCertain
 )
 
-// isRetry reports whether execution is that of a client after the promotion.
+// isRetry defines the executions that a resolution can erase: those that the old site did not know, and that the export of t has not
+// ordered. One is a diverged entry, a retained intent, or a client's command since the promotion, also if a later export has put that back.
 func (t *Transaction) isRetry(execution Execution) bool {
-	return !execution.IsImported && execution.PastEpochs == "" && t.shard.FindIssuingGeneration(execution.Version) > t.header.Generation
+	switch {
+	case execution.IsImported:
+		return false
+	case t.isDiverged(execution.Version):
+		return true
+	case execution.PastEpochs != "":
+		return execution.PastEpochs.GetFirstGeneration() > t.header.Generation
+	default:
+		return t.shard.FindIssuingGeneration(execution.Version) > t.header.Generation
+	}
 }
 
-// findLastRetry returns the highest version of executions if one of them is a client's retry of t, and otherwise zero.
+// findLastRetry returns the highest Execution.EntryVersion if isRetry holds for one of executions, and otherwise zero.
 func (t *Transaction) findLastRetry(executions []Execution) (last base.Version) {
 	if !slices.ContainsFunc(executions, t.isRetry) {
 		return 0
 	}
 	for _, execution := range executions {
-		last = max(last, execution.Version)
+		last = max(last, execution.EntryVersion)
 	}
 	return last
-}
-
-// recordReplacedKeys follows the installation of part by a resolution.
-func (t *Transaction) recordReplacedKeys(part *command.Reapplication) {
-	for index := 0; t.progress != nil && index < len(part.Writes); index++ {
-		if write := &part.Writes[index]; !write.IsCondition && write.Delta == nil {
-			t.records.storeKeyRecord(write.Key, replacedSuffix, Record{Transaction: t.context.Version, Payload: uint64(t.header.Version)})
-		}
-	}
 }
 
 // hasOnlyAdditionsSince reports whether key is absent, or has only been added to since the put or the delete with version.
@@ -57,23 +54,64 @@ func (t *Transaction) hasOnlyAdditionsSince(key []byte, version base.Version) (b
 	return current.Version == 0 || current.Version == version || origin.Version == version || origin.WasAbsent && origin.Version > version, err
 }
 
-// findErasure takes a key of a transaction that a retry has executed. t.lastRetry is zero if the shard lacks the version of that.
-func (t *Transaction) findErasure(key []byte) (erasure, error) {
-	replaced, isFound, err := t.records.loadKeyRecord(key, replacedSuffix)
-	if !isFound || replaced.Transaction < t.lastRetry || base.Version(replaced.Payload) > t.header.Version || err != nil {
-		return erasureNone, err
+// findErasure takes a write of a transaction whose last retry had the entry with the version lastRetry, or zero if that is unknown.
+func (t *Transaction) findErasure(write *command.ExportedWrite, lastRetry base.Version) (erasure, error) {
+	if t.progress == nil || t.progress.LostRecords&KeyRecords != 0 {
+		return erasureUnknown, nil
 	}
-	if isOverwritten, err := t.findRetriedReplacement(key); isOverwritten || err != nil {
+	replaced, err := t.loadEarlierReplacement(write.Key)
+	if err != nil {
+		return erasureNone, err
+	} else if replaced.entryVersion == 0 || replaced.entryVersion < lastRetry {
+		return t.findEarlierReapplication(write, lastRetry)
+	}
+	if isOverwritten, err := t.findRetriedReplacement(write.Key); isOverwritten || err != nil {
 		return erasureNone, err
 	}
 	// Any other write than an addition, such as a revert, may have brought the retry back.
-	isUnchanged, err := t.hasOnlyAdditionsSince(key, replaced.Transaction)
-	// After a further promotion, an execution can have returned later than its version says.
-	areVersionsOrdered := t.context.LastGeneration == t.header.Generation && t.header.GetID().Generation == t.header.Generation
-	if isUnchanged && areVersionsOrdered && !t.retries.HasRejection && t.lastRetry != 0 && t.lastRetry != replaced.Transaction {
+	isUnchanged, err := t.hasOnlyAdditionsSince(write.Key, replaced.writeVersion)
+	if isUnchanged && replaced.position != 0 && !t.retries.HasRejection && lastRetry != 0 && lastRetry != replaced.entryVersion {
 		return erasureCertain, err
 	}
 	return erasureUnknown, err
+}
+
+// findEarlierReapplication is findErasure for an earlier write that has returned after a put or a delete in a diverged entry. It has
+// had no conflict, because a delete leaves no tombstone, and no SumOrigin distinguishes a put from a sum before the first promotion.
+// A repair would also replace what clients have added since.
+func (t *Transaction) findEarlierReapplication(write *command.ExportedWrite, lastRetry base.Version) (erasure, error) {
+	if write.Delta != nil {
+		return erasureNone, nil
+	}
+	last, _, err := t.records.loadKeyRecord(write.Key, reappliedSuffix)
+	// A multi-tag transaction is answered before its parts are written, and a dry run writes nothing.
+	isPending := t.isDiverged(lastRetry) && (write.PreviewedVersion != 0 || t.shard.HasPendingExportedWrite(write.Key))
+	if isPending || last.Transaction > lastRetry && base.Version(last.Payload) < t.header.Version {
+		return erasureUnknown, err
+	}
+	return erasureNone, err
+}
+
+// checkErasedRetry finds a write of a retry that an earlier transaction has erased without a conflict of its key: as a resolution
+// that the export of the next promotion has put back, or as in findEarlierReapplication.
+func (t *Transaction) checkErasedRetry(part *command.Reapplication) (conflict, error) {
+	if !t.header.IsCommand || !t.isEarlierExport() && t.header.LastDiverged == 0 || t.progress == nil || t.progress.LostRecords != 0 {
+		return conflict{}, nil
+	}
+	lastRetry := t.lastRetry
+	if t.header.IsMultiTag() && !t.header.Part.IsHome() {
+		executions, err := t.listAllExecutions(t.getRequest(part), nil)
+		if lastRetry = t.findLastRetry(executions); err != nil {
+			return conflict{}, err
+		}
+	}
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if write.IsCondition || lastRetry == 0 {
+			return 0, nil
+		}
+		erased, err := t.findErasure(write, lastRetry)
+		return selectStatus(erased != erasureNone, command.StatusDependent), err
+	})
 }
 
 // checkRepair takes a part of the resolution of a transaction that a retry has executed. It finds the first write that is not
@@ -83,7 +121,7 @@ func (t *Transaction) checkRepair(part *command.Reapplication) (found conflict, 
 		if part.Writes[index].IsCondition {
 			continue
 		}
-		switch erased, err := t.findErasure(part.Writes[index].Key); {
+		switch erased, err := t.findErasure(&part.Writes[index], t.lastRetry); {
 		case erased == erasureUnknown || err != nil:
 			return conflict{command.StatusPresenceUnknown, index}, true, err
 		case erased == erasureCertain:
@@ -96,8 +134,8 @@ func (t *Transaction) checkRepair(part *command.Reapplication) (found conflict, 
 		return found, hasErasure, nil
 	}
 	// A revert since the retry may have removed that write.
-	executions, err := t.listLaterExecutions(t.getRequest(part), [][]byte{part.Writes[found.writeIndex].Key})
-	if slices.ContainsFunc(executions, func(execution Execution) bool { return execution.IsRewound && execution.Version == t.lastRetry }) {
+	executions, err := t.listAllExecutions(t.getRequest(part), [][]byte{part.Writes[found.writeIndex].Key})
+	if slices.ContainsFunc(executions, func(execution Execution) bool { return execution.IsRewound && execution.EntryVersion == t.lastRetry }) {
 		found.status = command.StatusPresenceUnknown
 	}
 	return found, hasErasure, err
@@ -111,24 +149,27 @@ func (t *Transaction) getRequest(part *command.Reapplication) *command.RequestRe
 	return &command.RequestRecord{Fingerprint: t.header.Part.Fingerprint}
 }
 
-// listLaterExecutions takes a result of getRequest. Its own result includes every retry.
-func (t *Transaction) listLaterExecutions(request *command.RequestRecord, keys [][]byte) ([]Execution, error) {
-	if len(request.RequestID) == 0 {
-		return t.shard.ListLaterPartExecutions(t.header.Generation, request.Fingerprint, keys)
+// listAllExecutions takes a result of getRequest.
+func (t *Transaction) listAllExecutions(request *command.RequestRecord, keys [][]byte) ([]Execution, error) {
+	if len(request.RequestID) > 0 {
+		executions, _, err := t.shard.ListExecutions(t.header.Generation, request, keys)
+		return executions, err
 	}
-	executions, _, err := t.shard.ListExecutions(t.header.Generation, request, keys)
-	return executions, err
+	retained, err := t.shard.ListPartExecutions(t.header.Generation, request.Fingerprint, keys)
+	if err != nil {
+		return nil, err
+	}
+	later, err := t.shard.ListLaterPartExecutions(t.header.Generation, request.Fingerprint, keys)
+	return append(retained, later...), err
 }
 
-// checkPartRepair is checkRepair for a part with command.Reapplication.IsRepair.
+// checkPartRepair is checkRepair for a part with command.Reapplication.IsRepair, whose home has found that all parts were executed.
 func (t *Transaction) checkPartRepair(part *command.Reapplication) (conflict, error) {
-	if !t.header.Part.IsHome() {
-		executions, err := t.listLaterExecutions(t.getRequest(part), nil)
-		if err != nil {
-			return conflict{}, err
-		}
-		t.lastRetry = t.findLastRetry(executions)
+	executions, err := t.listAllExecutions(t.getRequest(part), nil)
+	if err != nil {
+		return conflict{}, err
 	}
+	t.lastRetry = max(t.lastRetry, t.findLastRetry(executions))
 	found, _, err := t.checkRepair(part)
 	return found, err
 }

@@ -101,22 +101,23 @@ func (t *Transaction) findRetriedReplacement(key []byte) (bool, error) {
 	if last.Transaction <= t.header.Version || err != nil {
 		return false, err
 	}
-	replaced, isReplaced, err := t.records.loadKeyRecord(key, replacedSuffix)
+	replaced, err := t.loadEarlierReplacement(key)
 	if err != nil {
 		return false, err
-	} else if !isReplaced || base.Version(replaced.Payload) > t.header.Version {
-		replaced = Record{}
-	} else if current, err := t.shard.ReadValue(key); current.Version == replaced.Transaction || current.SumOrigin.Version == replaced.Transaction || err != nil {
-		return false, err
+	}
+	if replaced.entryVersion != 0 {
+		if current, err := t.shard.ReadValue(key); current.Version == replaced.writeVersion || current.SumOrigin.Version == replaced.writeVersion || err != nil {
+			return false, err
+		}
 	}
 	for count := last.Payload; count > 0; count-- {
 		listed, err := t.loadReplacement(key, count-1)
 		if listed.position != 0 && listed.position <= t.header.Version || err != nil {
 			return false, err
 		}
-		executions, err := t.listLaterExecutions(&listed.request, [][]byte{key})
+		executions, err := t.listAllExecutions(&listed.request, [][]byte{key})
 		isIntact := func(execution Execution) bool {
-			return t.isRetry(execution) && !execution.IsRewound && execution.Version > replaced.Transaction
+			return t.isRetry(execution) && !execution.IsRewound && execution.EntryVersion > replaced.entryVersion
 		}
 		if isFound := slices.ContainsFunc(executions, isIntact); isFound || err != nil {
 			return isFound, err

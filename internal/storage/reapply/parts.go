@@ -20,7 +20,7 @@ const (
 	// markExecuted: the key is the encoded command.TransactionID of a multi-tag transaction that an export has executed again.
 	markExecuted keyMark = "\x15"
 	// markRetried: the key is such an ID of a transaction whose request has had another execution. Payload is the
-	// version of a client's retry whose writes a resolution may erase, and otherwise zero.
+	// version of a retry whose writes a resolution may erase, and otherwise zero.
 	markRetried keyMark = "\x16"
 	// finishedSuffix ends the ID of the record of a request whose retained intent an export has confirmed. Its key is the fingerprint,
 	// Transaction is the version of the writes, and Payload is the one that they had in the old site.
@@ -57,8 +57,8 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 			return t.checkRetriedHome(part)
 		case result.Status != 0 || err != nil:
 			return result, err
-		case t.header.IsRepair: // A promotion has dropped the retry.
-			return command.Result{Status: command.StatusPresenceUnknown}, nil
+		case t.header.IsRepair: // At most the other parts have an execution.
+			return command.Result{Status: command.StatusPartsMissing}, nil
 		}
 	}
 	if isRetried, err := t.findRetriedOrphan(part); isRetried || err != nil {
@@ -93,7 +93,7 @@ func (t *Transaction) findRetriedOrphan(part *command.Reapplication) (bool, erro
 	if dependency, err := t.checkEarlierConflicts(part); dependency.isSet() || err != nil {
 		return false, err
 	}
-	executions, err := t.listLaterExecutions(t.getRequest(part), listWrittenKeys(part))
+	executions, err := t.shard.ListLaterPartExecutions(t.header.Generation, t.header.Part.Fingerprint, listWrittenKeys(part))
 	return slices.ContainsFunc(executions, func(execution Execution) bool { return t.isRetry(execution) && !execution.IsRewound }), err
 }
 
@@ -137,7 +137,11 @@ func (t *Transaction) findWholeDecision() (command.Result, error) {
 		return command.Result{}, err
 	}
 	retry, isRetried, err := t.records.loadKeyRecord(AppendID(nil, t.header.GetID()), string(markRetried))
-	if !isRetried && t.presence == presenceWhole && err == nil { // A rerun must find that after the release of the request IDs.
+	switch {
+	case isRetried || err != nil:
+	case t.header.Action == command.ReapplyListParts && t.header.IsRepair: // Retained entries precede every resolution.
+		retry, isRetried = t.storeRetriedMark(max(t.lastRetry, 1)), true
+	case t.presence == presenceWhole: // A rerun must find that after the release of the request IDs.
 		retry, isRetried = t.storeRetriedMark(t.lastRetry), true
 	}
 	switch {
@@ -237,9 +241,30 @@ func (t *Transaction) previewPart() (command.Result, error) {
 	case command.StatusApplicable:
 		result.Counters, err = t.previewCounters(t.header)
 	case command.StatusPartRecovered:
-		err = t.confirmRecovery()
+		if err := t.confirmRecovery(); err != nil {
+			return result, err
+		}
+		return t.checkRecoveredPart()
 	}
 	return result, err
+}
+
+// checkRecoveredPart is checkRetriedHome for a part with command.StatusPartRecovered. Replayed means that the home has closed
+// its listing as a retry.
+func (t *Transaction) checkRecoveredPart() (command.Result, error) {
+	if err := t.loadPartHistory(t.header); err != nil {
+		return command.Result{}, err
+	}
+	if t.item.State == ItemApplied || t.item.State == ItemDiscarded {
+		if isRetried, err := t.records.findMark(AppendID(nil, t.header.GetID()), markRetried); isRetried || err != nil {
+			return command.Result{Status: command.StatusPartRecovered, Replayed: true}, err
+		}
+	}
+	found, err := t.checkEarlierConflicts(t.header)
+	if found.isSet() {
+		return command.Result{Status: command.StatusRecoveredDependent, FailedCondition: found.writeIndex}, err
+	}
+	return command.Result{Status: command.StatusPartRecovered}, err
 }
 
 func (t *Transaction) confirmRecovery() error {
@@ -367,7 +392,7 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 	}
 	if t.header.IsResolution() {
 		return func() {
-			t.recordReplacedKeys(part)
+			t.recordWrittenKeys(part, nil)
 			closeItem()
 		}, nil
 	}
@@ -378,6 +403,7 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 	renumberKeys, err := t.records.planRenumbering(t.shard, part.Writes, t.context.Version, t.header)
 	return func() {
 		renumberKeys()
+		t.recordWrittenKeys(part, nil)
 		closeItem()
 		t.recordMergedRejections()
 		if t.header.Part.IsHome() {

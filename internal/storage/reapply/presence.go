@@ -12,7 +12,8 @@ import (
 
 // Execution is one success of a request in a shard.
 type Execution struct {
-	Version base.Version
+	// EntryVersion differs from Version if an export has put the request back. It orders the writes of a key in this shard.
+	Version, EntryVersion base.Version
 	// IsRewound is set if a restore, a revert or a salvage may have removed one of its writes.
 	IsRewound bool
 	// IsImported is set if a restore has stored the record. IsReapplied is set at least if an export has executed it as a
@@ -68,7 +69,28 @@ const (
 
 // isDiverged reports whether version belongs to a retained entry that the old site replaced.
 func (t *Transaction) isDiverged(version base.Version) bool {
-	return VersionRange{t.header.FirstDiverged, t.header.LastDiverged}.containsVersion(version)
+	return t.diverged.containsVersion(version)
+}
+
+// divergedSuffix ends the ID of the record of the diverged entries, which a resolution does not carry. Transaction and Payload are
+// their first and last version. No result of makeConflictSuffix has that second byte.
+const divergedSuffix = "\x0f\x10"
+
+// storeDivergedRange accompanies each conflict.
+func (t *Transaction) storeDivergedRange() {
+	if t.header.LastDiverged != 0 {
+		t.records.storeShardRecord([]byte(divergedSuffix), Record{Transaction: t.header.FirstDiverged, Payload: uint64(t.header.LastDiverged), IsPermanent: true})
+	}
+}
+
+// loadDivergedRange sets t.diverged in a resolution.
+func (t *Transaction) loadDivergedRange() error {
+	if !t.header.IsResolution() {
+		return nil
+	}
+	record, _, err := t.records.loadShardRecord([]byte(divergedSuffix))
+	t.diverged = VersionRange{record.Transaction, base.Version(record.Payload)}
+	return err
 }
 
 // hasRequestRecord reports whether the shard of part stores the request ID, and not a receipt.
@@ -78,8 +100,8 @@ func (t *Transaction) hasRequestRecord(part *command.Reapplication) bool {
 
 // loadPresence sets t.presence and t.retries. It is the only source of that answer, for a transaction, a part or a resolution.
 func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
-	if !t.header.IsCommand || t.header.IsRejection {
-		return nil
+	if err := t.loadDivergedRange(); !t.header.IsCommand || t.header.IsRejection || err != nil {
+		return err
 	}
 	coverage := t.shard.DescribeCoverage(t.header.Generation)
 	executions, err := t.listExecutions(part)
@@ -156,8 +178,9 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	isWhole := hasRequestRecord && (!header.IsMultiTag() || execution.IsReapplied || t.shard.FindIssuingGeneration(execution.Version) > header.Generation)
 	switch {
 	case !isUnknownToOldSite && !isInstalled:
-		if header.IsResolution() && !coverage.HasPin && coverage.Tail.containsVersion(execution.Version) && !execution.IsImported {
-			return presenceUnknown // The work list does not say which entries have diverged.
+		hasDivergedRange := coverage.HasPin && t.progress != nil && t.progress.LostRecords&ShardRecords == 0
+		if header.IsResolution() && !hasDivergedRange && coverage.Tail.containsVersion(execution.Version) && !execution.IsImported {
+			return presenceUnknown // No record says which entries have diverged.
 		}
 		if !hasRequestRecord && header.Part.WriteStep == command.UnwrittenStep && !execution.IsRewound {
 			return presenceUnknown // A delayed prepare can store the intent of a written part again, and a receipt names no attempt.

@@ -75,6 +75,8 @@ type Transaction struct {
 	item     WorkItem
 	retries  Retries
 	presence presence
+	// diverged has the versions of the diverged entries, also in a resolution.
+	diverged VersionRange
 	// lastRetry is the result of findLastRetry.
 	lastRetry base.Version
 	// finishedVersion is zero, or the version that restoreOldVersion has replaced.
@@ -100,6 +102,7 @@ func OpenTransaction(shard Shard, context Context, state *State, header *command
 	return &Transaction{
 		Verdict: Verdict{writeCount: header.FirstWriteIndex},
 		header:  header, shard: shard, context: context, state: state, progress: progress, records: recordSet{shard, state, header.Generation},
+		diverged: VersionRange{header.FirstDiverged, header.LastDiverged},
 	}
 }
 
@@ -199,7 +202,7 @@ func (t *Transaction) ValidatePart(part *command.Reapplication, isLast bool) (re
 		v.conflict, v.ruleIndex = conflict{status: t.header.WithheldStatus}, 0
 	}
 	result = t.GetResult()
-	mayDepend := !t.Verdict.isPresent || t.lastRetry != 0 && t.item.State != ItemApplied // Only the sender of a dry run knows its conflicts.
+	mayDepend := !t.Verdict.isPresent || t.lastRetry != 0 // Only the sender of a dry run knows its conflicts.
 	if t.header.IsDryRun && result.Status == command.StatusApplied && mayDepend {
 		result.Status = command.StatusApplicable
 		result.Counters, err = t.previewCounters(part)
@@ -261,6 +264,9 @@ func (t *Transaction) extendVerdict(part *command.Reapplication) error {
 	}
 	// The other export has a command whole or not at all, but its deltas and deletes may have other versions there.
 	verdict.hasNewWrite = verdict.hasNewWrite && (!t.header.IsCommand || !verdict.hasRepeatedWrite)
+	if isInstalled || t.item.State == ItemApplied { // That execution has followed those of the earlier transactions.
+		t.lastRetry = 0
+	}
 	isErasable := t.lastRetry != 0 && verdict.conflict.status == command.StatusDependent // See erased_retries.go.
 	verdict.isPresent = isInstalled || t.presence == presenceWhole && !isErasable || t.item.State == ItemApplied
 	verdict.writeCount, verdict.hasRewindWrite = verdict.writeCount+len(part.Writes), verdict.hasRewindWrite || part.HasRewindWrite()
@@ -393,6 +399,7 @@ func (t *Transaction) blockKeys(part *command.Reapplication) error {
 		return err
 	}
 	listReplacements()
+	t.storeDivergedRange()
 	for _, isDelta := range [...]bool{true, false} { // Another write of the same key replaces the record of a delta.
 		for index, earlier := range conflicts {
 			write := &part.Writes[index]
@@ -429,6 +436,7 @@ func (t *Transaction) installContents(part *command.Reapplication) error {
 		renumberKeys()
 		t.shard.RecordRewindEnds(part.Requests)
 		t.recordInstallation(part)
+		t.recordWrittenKeys(part, installed)
 		for index := range part.Writes {
 			t.storeMarks(&part.Writes[index])
 		}

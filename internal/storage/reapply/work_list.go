@@ -346,7 +346,7 @@ func (t *Transaction) installResolution(part *command.Reapplication, isLast bool
 		if err := t.shard.InstallContents(t.rebasePart(part), t.describeInstallation(part)); err != nil {
 			return err
 		}
-		t.recordReplacedKeys(part)
+		t.recordWrittenKeys(part, nil)
 	}
 	if isLast {
 		t.closeWorkItem(ItemApplied)

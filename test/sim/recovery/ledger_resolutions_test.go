@@ -11,7 +11,7 @@ import (
 // resolveTransfers resolves some open conflicts of transactions across tags. `--apply` ignores conditions and earlier rejections,
 // which the ledger's model cannot express, so those transactions are discarded.
 func (s *scenario) resolveTransfers() {
-	s.visitListedTransfers(func(id string, _ reconcile.Reason, t lostTransfer) {
+	s.visitListedTransfers(func(id string, _ reconcile.Reason, t lostTransfer, _ bool) {
 		if s.DrawChance(0.7) {
 			s.resolveTransfer(id, t)
 		}
@@ -25,10 +25,10 @@ func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 	if len(s.attemptConflicts) == 0 {
 		return
 	}
-	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer) {
+	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer, followsOpenConflict bool) {
 		isUncertain := reason == reconcile.ReasonPossiblyApplied || reason == reconcile.ReasonProgressLost
 		isWhole := applied[t.ledger].Contains(t.Transaction) && !slices.Contains(t.ledger.ListBroken(s.Bank.ReadLedger(t.ledger)), t.Transaction)
-		mayBeErased := reason == reconcile.ReasonEarlierConflict && hasRetry(t)
+		mayBeErased := reason == reconcile.ReasonEarlierConflict && followsOpenConflict && s.hasRetry(t)
 		if isWhole && !isUncertain && !mayBeErased && !s.wasListed[id] {
 			s.Failf("I14: dr reconcile apply lists %s as %s, although it is present", t, reason)
 		}
@@ -36,19 +36,22 @@ func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 	})
 }
 
-// hasRetry reports whether the client of t has sent it again.
-func hasRetry(t lostTransfer) bool {
-	callCount := 0
-	for _, call := range t.ledger.Calls {
-		if call.Transaction == t.Transaction && !call.IsReapplication {
-			callCount++
-		}
+// hasRetry reports whether the client of t has sent it again, and a call can have executed it without the knowledge of the old site:
+// after the earliest promotion that is still open, or in an entry without an answer.
+func (s *scenario) hasRetry(t lostTransfer) bool {
+	promotedAt := s.promotion.promotedAt
+	for _, p := range s.unacceptedPromotions {
+		promotedAt = min(promotedAt, p.promotedAt)
 	}
-	return callCount > 1
+	calls := slices.DeleteFunc(slices.Clone(t.ledger.Calls), func(call *bank.Call) bool { return call.Transaction != t.Transaction || call.IsReapplication })
+	return len(calls) > 1 && slices.ContainsFunc(calls, func(call *bank.Call) bool {
+		return call.Outcome == bank.OutcomeUnknown || call.IsAcknowledged() && call.End > promotedAt
+	})
 }
 
-// visitListedTransfers visits each open conflict of a transaction across tags.
-func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.Reason, t lostTransfer)) {
+// visitListedTransfers visits each open conflict of a transaction across tags. followsOpenConflict is set if an earlier one of any
+// kind has one of its keys.
+func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.Reason, t lostTransfer, followsOpenConflict bool)) {
 	var output struct {
 		Conflicts []struct {
 			ID        string
@@ -58,7 +61,12 @@ func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.R
 		}
 	}
 	s.requireSuccess(s.runCommand("dr", "conflicts", "list"), &output)
+	earlierKeys := map[string]bool{}
 	for _, listed := range output.Conflicts {
+		followsOpenConflict := slices.ContainsFunc(listed.Writes, func(write struct{ Key string }) bool { return earlierKeys[write.Key] })
+		for _, write := range listed.Writes {
+			earlierKeys[write.Key] = true
+		}
 		for _, ledger := range s.Bank.ListCheckedLedgers() {
 			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { // Only the part of the home has the request ID.
 				return t.RequestID == listed.RequestID || slices.ContainsFunc(listed.Writes, func(write struct{ Key string }) bool {
@@ -66,7 +74,7 @@ func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.R
 				})
 			})
 			if index >= 0 && strings.Contains(listed.ID, ".") {
-				visit(listed.ID, listed.Reason, lostTransfer{ledger.Transactions[index], ledger})
+				visit(listed.ID, listed.Reason, lostTransfer{ledger.Transactions[index], ledger}, followsOpenConflict)
 			}
 		}
 	}

@@ -117,14 +117,16 @@ const laggingShard base.ShardID = 2
 // removeSlowTransactions is removeTransactions for any duration. The secondary site receives no entries of laggingShard, so it
 // completes no later snapshot.
 func removeSlowTransactions(d *disaster, options promotion.PromoteOptions, commitTransactions func()) {
+	var lag *rule
 	removeTransactions(d, options, func() {
 		primarySite := d.GetTopology().PrimarySite
-		d.dropItems(func(i *item) bool {
+		lag = d.dropItems(func(i *item) bool {
 			return i.shard == laggingShard && i.frame.From.Spec.Site == primarySite && i.frame.To.Spec.Site != primarySite
 		})
 		d.commitWrites(d.makeNote(laggingShard, "note", "dropped"))
 		commitTransactions()
 	})
+	lag.release()
 }
 
 // dropWithoutEntries leaves the old site with the keys and the history of its shards, and none of the dropped entries.

@@ -2,7 +2,9 @@ package transactions
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -54,15 +56,19 @@ func (d *disaster) drawGroupWrites(group int) (writes []command.Write) {
 }
 
 // Clients retry some dropped transactions in their order: before the apply, after it, and between two resolutions. The resolution
-// of all conflicts must then give the values of the old site.
+// of all conflicts must then give the values of the old site. A second promotion drops a range of those steps, after which a
+// group may instead keep an open conflict.
 func TestRandomResolutionsAroundRetries(t *testing.T) {
 	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
-				newDisaster(t, c).checkResolutionsAroundRetries([]transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}[seed%3])
+		for _, hasSecondPromotion := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) {
+				t.Parallel()
+				simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
+					losses := []transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}
+					newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -83,7 +89,7 @@ func (d *disaster) applyFirstTransactions() {
 	d.RunFor(time.Second)
 }
 
-func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss) {
+func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss, hasSecondPromotion bool) {
 	d.putInitialGroupValues(1)
 	var expected map[string]string
 	var requests []command.Request
@@ -111,30 +117,94 @@ func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLos
 			require.Equal(d.t, command.StatusApplied, d.retryRequest(request).Result.Status)
 		}
 	}
+	isPromotedAgain := false
 	resolveItems := func(items []reconcile.WorkItem) {
-		require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeAlreadyApplied}, d.resolveItems(command.ReapplyForce, items...))
+		expectedOutcomes := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeAlreadyApplied}
+		if isPromotedAgain {
+			expectedOutcomes = append(expectedOutcomes, reconcile.OutcomePossiblyApplied, reconcile.OutcomeEarlierOpen)
+		}
+		require.Subset(d.t, expectedOutcomes, d.resolveItems(command.ReapplyForce, items...))
 	}
-	d.putInitialGroupValues(0.3)
-	retryRequests(0)
-	if d.DrawChance(0.5) {
-		d.applyFirstTransactions()
+	steps := []func(){
+		func() {
+			d.putInitialGroupValues(0.3)
+			retryRequests(0)
+		},
+		func() {
+			if d.DrawChance(0.5) {
+				d.applyFirstTransactions()
+			}
+			preview, err := d.exports.TryApply(d.getExports(), true)
+			require.NoError(d.t, err)
+			require.Len(d.t, d.applyExports(), len(preview.Conflicts), "the dry run")
+		},
+		func() {
+			if retryRequests(1); d.DrawChance(0.5) {
+				d.applyExports()
+			}
+		},
+		func() {
+			items := d.listOpenItems()
+			for batch := range slices.Chunk(items[:d.Random.IntN(len(items)+1)], sim.DrawItem(d.Cluster, []int{1, 100})) {
+				resolveItems(batch)
+			}
+		},
+		func() {
+			if retryRequests(2); d.DrawChance(0.5) {
+				d.applyExports()
+			}
+		},
+		func() { resolveItems(d.listOpenItems()) },
 	}
-	preview, err := d.exports.TryApply(d.getExports(), true)
-	require.NoError(d.t, err)
-	require.Len(d.t, d.applyExports(), len(preview.Conflicts), "the dry run")
-	if retryRequests(1); d.DrawChance(0.5) {
-		d.applyExports()
+	if hasSecondPromotion {
+		end := 1 + d.Random.IntN(len(steps)-1)
+		first := d.Random.IntN(end + 1)
+		d.Logf("SECOND PROMOTION first_step=%d end_step=%d", first, end)
+		d.rejoinOldSite()
+		runOperatorSteps(steps[:first])
+		d.dropInSecondPromotion(func() { runOperatorSteps(steps[first:end]) })
+		if steps, isPromotedAgain = steps[end:], true; end > 1 {
+			d.applyExports()
+		}
 	}
-	items := d.listOpenItems()
-	for batch := range slices.Chunk(items[:d.Random.IntN(len(items)+1)], sim.DrawItem(d.Cluster, []int{1, 100})) {
-		resolveItems(batch)
+	runOperatorSteps(steps)
+	openGroups := d.listOpenGroups()
+	require.True(d.t, len(openGroups) == 0 || hasSecondPromotion && len(openGroups) < retryGroupCount, "open groups=%v", openGroups)
+	isOpen := func(key, _ string) bool { return openGroups[groupPattern.FindString(key)] }
+	requireValues := func() {
+		actual := d.readAllValues()
+		maps.DeleteFunc(actual, isOpen)
+		require.Equal(d.t, expected, actual)
 	}
-	if retryRequests(2); d.DrawChance(0.5) {
-		d.applyExports()
+	maps.DeleteFunc(expected, isOpen)
+	requireValues()
+	for index, request := range requests {
+		if !openGroups[fmt.Sprint("group", index/retryGroupTransactionCount, "/")] {
+			d.requireRetries([]command.Request{request}, true)
+		}
 	}
-	resolveItems(d.listOpenItems())
-	require.Equal(d.t, expected, d.readAllValues())
-	d.requireRetries(requests, true)
-	require.Empty(d.t, d.applyExports())
-	require.Equal(d.t, expected, d.readAllValues())
+	if conflicts := d.applyExports(); len(openGroups) == 0 {
+		require.Empty(d.t, conflicts)
+	}
+	requireValues()
+}
+
+func runOperatorSteps(steps []func()) {
+	for _, step := range steps {
+		step()
+	}
+}
+
+var groupPattern = regexp.MustCompile(`group\d+/`)
+
+// listOpenGroups returns the matches of groupPattern in the keys of the open conflicts.
+func (d *disaster) listOpenGroups() map[string]bool {
+	groups := map[string]bool{}
+	require.NoError(d.t, d.openWorkList().VisitTransactions(d.listOpenItems(), func(_ *reconcile.WorkItem, t *reconcile.Transaction) error {
+		for _, write := range t.Writes {
+			groups[groupPattern.FindString(string(write.Key))] = true
+		}
+		return nil
+	}))
+	return groups
 }
