@@ -109,6 +109,8 @@ type Call struct {
 	HasOutdatedToken bool   `json:"has_outdated_token,omitempty"`
 	// IsReapplication is set if the call stands for a run of `apply`.
 	IsReapplication bool `json:"is_reapplication,omitempty"`
+	// IsResolution is set if the call stands for `dr conflicts resolve --apply`.
+	IsResolution bool `json:"is_resolution,omitempty"`
 	Answer
 }
 

@@ -134,9 +134,9 @@ func (s *Segment) checkQuotas() error {
 func (s *Segment) checkQuotaOrder(scan *Call, requests map[*Transaction]request) error {
 	initial, reflected, writers := s.ledger.FindApplied(s.Values), scan.Quota.Reflected, s.ledger.listQuotaWriters(scan)
 	for _, earlier := range writers {
-		answers := requests[earlier].answers
+		end := s.findQuotaWriteEnd(earlier, requests[earlier], scan)
 		for _, later := range writers {
-			isOrdered := initial.Contains(earlier) || len(answers) > 0 && answers[0].End < requests[later].start
+			isOrdered := end < requests[later].start
 			isReplaced := !reflected.Contains(later) || later.Quota.TTL != 0
 			if earlier != later && isOrdered && !initial.Contains(later) && reflected.Contains(earlier) && isReplaced {
 				return fmt.Errorf("%w: %s precedes %s: %s", ErrQuota, earlier, later, scan)
@@ -144,6 +144,38 @@ func (s *Segment) checkQuotaOrder(scan *Call, requests map[*Transaction]request)
 		}
 	}
 	return nil
+}
+
+// findQuotaWriteEnd returns the time by which t has executed its QuotaWrite for the last time before scan, or -1 if that precedes s.
+// The resolution of a transaction that a retry has executed repeats the write, if the resolution of an earlier put has erased it.
+func (s *Segment) findQuotaWriteEnd(t *Transaction, r request, scan *Call) time.Duration {
+	end := Never
+	if s.ledger.FindApplied(s.Values).Contains(t) {
+		end = -1
+	} else if len(r.answers) > 0 {
+		end = r.answers[0].End
+	}
+	for _, call := range s.ledger.Calls {
+		if call.IsResolution && call.Transaction == t && call.Start >= s.Start && call.Start <= scan.End && s.ledger.hasErasingResolution(t, end, call.Start) {
+			end = call.End
+		}
+	}
+	return end
+}
+
+// hasErasingResolution reports whether, from start to end, a resolution may have put the quota of t for a transaction that
+// may precede the first execution of t.
+func (l *Ledger) hasErasingResolution(t *Transaction, start, end time.Duration) bool {
+	return slices.ContainsFunc(l.Calls, func(resolution *Call) bool {
+		put := resolution.Transaction
+		if !resolution.IsResolution || put == t || put.Quota == nil || put.Quota.Account != t.Quota.Account || put.Quota.TTL == 0 {
+			return false
+		}
+		isLater := slices.ContainsFunc(l.Calls, func(call *Call) bool {
+			return call.Transaction == t && call.IsAcknowledged() && call.End < l.FindFirstCall(put).Start
+		})
+		return !isLater && start < resolution.End && resolution.Start < end
+	})
 }
 
 // checkReappliedQuotas requires that a write which `apply` has put back joins the same writes as before the Recovery. So it must

@@ -95,6 +95,41 @@ func TestQuotaViolationsAreDetected(t *testing.T) {
 	}
 }
 
+// A promotion drops four writes of one quota. Clients then retry the second addition and the second put, in that order.
+func TestQuotaWriteIsRepeatedOnlyAfterErasure(t *testing.T) {
+	const firstAddition, firstPut, secondAddition, secondPut = 0, 1, 2, 3
+	for name, test := range map[string]struct {
+		resolved, reflected []int
+		expected            error
+	}{
+		"repeated after the earlier put":  {[]int{firstAddition, firstPut, secondAddition}, []int{firstPut, secondAddition}, nil},
+		"replaced by the later put":       {[]int{firstAddition, firstPut, secondAddition, secondPut}, []int{secondPut}, nil},
+		"repeated without a resolution":   {[]int{firstAddition, firstPut}, []int{firstPut, secondAddition}, ErrQuota},
+		"resolved before the earlier put": {[]int{firstAddition, secondAddition, firstPut}, []int{firstPut, secondAddition}, ErrQuota},
+		"repeated after an addition":      {[]int{firstAddition, secondAddition}, []int{secondPut, firstAddition, secondAddition}, ErrQuota},
+		"repeated after the later put":    {[]int{firstAddition, secondPut, secondAddition}, []int{secondPut, firstAddition, secondAddition}, ErrQuota},
+		"repeated with a replaced sum":    {[]int{firstAddition, firstPut, secondAddition}, []int{firstAddition, firstPut, secondAddition}, ErrQuota},
+	} {
+		s := newScript()
+		writes := []*Transaction{s.commitQuotaWrite(0), s.commitQuotaWrite(scriptTTL), s.commitQuotaWrite(0), s.commitQuotaWrite(scriptTTL)}
+		s.now += 2
+		s.StartSegment(Recovery{Start: s.now, ReadStart: s.now, ReadEnd: s.now})
+		s.recordCall(writes[secondAddition], "", OutcomeOK)
+		s.recordCall(writes[secondPut], "", OutcomeOK)
+		present := []*Transaction{writes[secondAddition], writes[secondPut]}
+		for _, index := range test.resolved {
+			s.recordCall(writes[index], "", OutcomeOK).IsResolution = true
+			present = append(present, writes[index])
+		}
+		scan := s.recordCall(nil, scriptAccount, OutcomeOK)
+		scan.Values, scan.Quota.HasTTL = listReceipts(present), true
+		for _, index := range test.reflected {
+			scan.Quota.Reflected |= writes[index].getBit()
+		}
+		require.ErrorIs(t, s.CheckCalls(), test.expected, name)
+	}
+}
+
 func TestTokenViolationsAreDetected(t *testing.T) {
 	for name, test := range map[string]struct {
 		isRetained bool

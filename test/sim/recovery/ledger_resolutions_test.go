@@ -87,6 +87,7 @@ func (s *scenario) resolveTransfer(id string, t lostTransfer) {
 	action, call := "--discard", &bank.Call{}
 	if len(t.Conditions) == 0 && !slices.ContainsFunc(t.ledger.Calls, isRejection) {
 		action, call = "--apply", t.ledger.StartCall(t.Transaction, "", s.GetTime())
+		call.IsResolution = true
 	}
 	result := s.runWithSignals("dr", "conflicts", "resolve", id, action, "--reason", "simulation")
 	if result.exitCode != exitConflicts {
