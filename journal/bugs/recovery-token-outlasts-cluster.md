@@ -6,7 +6,7 @@
 
 **Cause.** Every cluster starts at the token 100000000.
 
-**Open.** `TestKnownIssueRecoveryTokenOfAnotherClusterIsAccepted`. An attempt added an offset from the cluster ID to the token, only for even IDs, which no earlier release draws, and took a token outside the cluster's range for outdated. That refused both writes on real clusters. It was withheld because seed 9 of `TestRandomRecoveries` then failed the check of a quota after `dr conflicts resolve`, for a cause that is not known.
+**Open.** `TestKnownIssueRecoveryTokenOfAnotherClusterIsAccepted`. An attempt added an offset from the cluster ID to the token, only for even IDs, which no earlier release draws, and took a token outside the cluster's range for outdated. That refused both writes on real clusters. It was withheld because seed 9 of `TestRandomRecoveries` then failed the check of a quota after `dr conflicts resolve`. That later proved to be a fault of the checker, which 8ba1c4d1 corrects, so the attempt can be repeated.
 
 A restore that raises the token would not know the source's later promotions. A check in the clients cannot tell two equal numbers apart.
 
