@@ -171,3 +171,34 @@ func TestKnownIssueErasedRetryStaysPossiblyApplied(t *testing.T) {
 		})
 	})
 }
+
+// The first promotion drops a multi-tag transaction and a later put of one of its keys. The second drops the resolution of the former,
+// whose other key a client then changes.
+func TestKnownIssueDroppedResolutionErasesLaterPut(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitWrites(d.makePut(0, 300), d.makePut(1, 300))
+			d.RunFor(time.Second)
+			d.commitWrites(d.makePut(1, 400))
+		})
+		d.rejoinOldSite()
+		d.commitWrites(d.makePut(0, 900))
+		require.Len(t, d.applyExports(), 2)
+		removed, dropped := d.removed, d.dropped
+		d.RunFor(3 * time.Second)
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			independent := slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return item.GetReason() == reconcile.ReasonEarlierConflict })
+			require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, independent...))
+			d.RunFor(time.Second)
+		})
+		d.commitWrites(d.makePut(0, 800))
+		d.applyExports()
+		d.removed, d.dropped, d.exports.IsLastPromotionSettled = removed, dropped, true
+		d.applyExports()
+		d.resolveAllItems()
+		require.Equal(t, "300", d.readNote(0, "balance"))
+		actual := d.readNote(1, "balance")
+		require.Contains(t, []string{"300", "400"}, actual)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "400", actual) })
+	})
+}
