@@ -156,19 +156,21 @@ func (s *Segment) findQuotaWriteEnd(t *Transaction, r request, scan *Call) time.
 		end = r.answers[0].End
 	}
 	for _, call := range s.ledger.Calls {
-		if call.IsResolution && call.Transaction == t && call.Start >= s.Start && call.Start <= scan.End && s.ledger.hasErasingResolution(t, end, call.Start) {
+		isResolution := call.IsResolution && call.IsAcknowledged() && call.Transaction == t
+		if isResolution && call.Start >= s.Start && call.Start <= scan.End && s.ledger.hasErasingResolution(t, end, call.Start) {
 			end = call.End
 		}
 	}
 	return end
 }
 
-// hasErasingResolution reports whether, from start to end, a resolution may have put the quota of t for a transaction that
+// hasErasingResolution reports whether, from start to end, a resolution has put the quota of t for a transaction that
 // may precede the first execution of t.
 func (l *Ledger) hasErasingResolution(t *Transaction, start, end time.Duration) bool {
 	return slices.ContainsFunc(l.Calls, func(resolution *Call) bool {
 		put := resolution.Transaction
-		if !resolution.IsResolution || put == t || put.Quota == nil || put.Quota.Account != t.Quota.Account || put.Quota.TTL == 0 {
+		if !resolution.IsResolution || !resolution.IsAcknowledged() || put == t ||
+			put.Quota == nil || put.Quota.Account != t.Quota.Account || put.Quota.TTL == 0 {
 			return false
 		}
 		isLater := slices.ContainsFunc(l.Calls, func(call *Call) bool {

@@ -195,7 +195,9 @@ func TestLaterLeaderOfRecoveredShardRefusesEarlierCall(t *testing.T) {
 				require.Positive(t, refusal.ClaimRefusal.Age)
 				require.Less(t, refusal.ClaimRefusal.Age, c.GetTime()-startedAt)
 				require.Equal(t, command.StatusRecoveryTokenChanged, retryWithClaim(c, write, 0, makeTokenCondition(earlierToken)).Result.Status)
-				require.Equal(t, command.StatusApplied, retryWithClaim(c, write, 0, recoverytoken.Claim{Token: token}).Result.Status)
+				result := retryWithClaim(c, write, 0, recoverytoken.Claim{Token: token}).Result
+				require.Equal(t, command.StatusApplied, result.Status)
+				require.False(t, result.Replayed, "a call with the earlier token was executed")
 			})
 		})
 	}
