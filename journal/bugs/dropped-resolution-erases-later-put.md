@@ -8,3 +8,7 @@
   so the ranks decide, and they put the first promotion's conflicts first.
 - **Open.** The proposed fix keeps the first position of a transaction that is listed again. The alternative is to refuse the resolution of the put while that transaction is open.
 - **Test.** `TestKnownIssueDroppedResolutionErasesLaterPut`.
+
+**A second case.** In seed 27 of `TestRandomResolutionsAroundRetries`, the second promotion drops the resolutions of three multi-tag transactions of one key. Only the first is resolved again, after the later two, so its
+addition creates a key that they had deleted. A new order of the list would not fix that, because the later two are no longer open. `TestKnownIssueDroppedResolutionAddsAfterLaterDelete` runs that seed in place of the
+random test. It needs a scripted version, since a change to a state machine changes the seed.

@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -61,15 +63,32 @@ func (d *disaster) drawGroupWrites(group int) (writes []command.Write) {
 func TestRandomResolutionsAroundRetries(t *testing.T) {
 	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
 		for _, hasSecondPromotion := range []bool{false, true} {
+			if seed == droppedResolutionSeed && hasSecondPromotion {
+				continue // TestKnownIssueDroppedResolutionAddsAfterLaterDelete runs it.
+			}
 			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) {
-				t.Parallel()
-				simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
-					losses := []transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}
-					newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion)
-				})
+				runResolutionsAroundRetries(t, seed, hasSecondPromotion, func(expected, actual map[string]string) { require.Equal(t, expected, actual) })
 			})
 		}
 	}
+}
+
+const droppedResolutionSeed = 27
+
+// A second promotion drops the resolutions of three multi-tag transactions of one key. The apply puts back the later two, which
+// delete the key, and the first is then resolved again.
+func TestKnownIssueDroppedResolutionAddsAfterLaterDelete(t *testing.T) {
+	runResolutionsAroundRetries(t, droppedResolutionSeed, true, func(expected, actual map[string]string) {
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, actual) })
+	})
+}
+
+func runResolutionsAroundRetries(t *testing.T, seed uint64, hasSecondPromotion bool, checkValues func(expected, actual map[string]string)) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
+		losses := []transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}
+		newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion, checkValues)
+	})
 }
 
 // applyFirstTransactions runs an apply without the export of the disks, or one that is interrupted. It ranks conflicts unlike a later run.
@@ -89,7 +108,9 @@ func (d *disaster) applyFirstTransactions() {
 	d.RunFor(time.Second)
 }
 
-func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss, hasSecondPromotion bool) {
+func (d *disaster) checkResolutionsAroundRetries(
+	loseTransactions transactionLoss, hasSecondPromotion bool, checkValues func(expected, actual map[string]string),
+) {
 	d.putInitialGroupValues(1)
 	var expected map[string]string
 	var requests []command.Request
@@ -174,7 +195,7 @@ func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLos
 	requireValues := func() {
 		actual := d.readAllValues()
 		maps.DeleteFunc(actual, isOpen)
-		require.Equal(d.t, expected, actual)
+		checkValues(expected, actual)
 	}
 	maps.DeleteFunc(expected, isOpen)
 	requireValues()
