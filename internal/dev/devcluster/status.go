@@ -129,9 +129,15 @@ func (c *Cluster) WaitForMode(ctx context.Context, mode string) (*twinkvv1.Statu
 
 // DescribeStatus summarizes the progress of a cluster towards sync, for error messages.
 func DescribeStatus(status *twinkvv1.Status) string {
-	return fmt.Sprintf("mode=%s state_id=%d stale=%t serving_shard_count=%d of %d lagging_shard_count=%d unsettled_shard_count=%d waiting_for=%q",
+	var unhealthyNodes []string
+	for _, node := range status.GetNodes() {
+		if node.State != "removed" && node.Health != "up" {
+			unhealthyNodes = append(unhealthyNodes, node.Name+":"+node.Health)
+		}
+	}
+	return fmt.Sprintf("mode=%s state_id=%d stale=%t serving_shard_count=%d of %d lagging_shard_count=%d unsettled_shard_count=%d waiting_for=%q operation=%q unhealthy_nodes=%v",
 		status.GetMode(), status.GetStateId(), status.GetStale(), status.GetServingShardCount(), status.GetShardCount(),
-		status.GetLaggingShardCount(), status.GetUnsettledShardCount(), status.GetWaitingFor())
+		status.GetLaggingShardCount(), status.GetUnsettledShardCount(), status.GetWaitingFor(), status.GetOperation(), unhealthyNodes)
 }
 
 // WaitUntilReady waits until every shard accepts writes and every running storage node is ready.
