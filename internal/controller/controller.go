@@ -65,6 +65,8 @@ type Controller struct {
 	// adminRequestIDs has the latest admin request of each storage node.
 	adminRequestIDs map[base.NodeID]uint64
 	revocation      revocationState
+	// hasEarlierBinary is set for each member whose last frame came from an earlier release, while the cluster needs a full stop.
+	hasEarlierBinary map[base.NodeID]bool
 }
 
 // New opens the controller's log in directory. Only an error that wraps ErrRebuildRequired is recoverable.
@@ -72,7 +74,7 @@ func New(environment env.Environment, directory disk.FS, options Options) (*Cont
 	c := &Controller{
 		environment: environment, options: options, lastTickAt: environment.GetInstant().Add(-timing.TickInterval),
 		siteProber: siteProber{heardAt: map[base.NodeID]env.Instant{}}, adminRequestIDs: map[base.NodeID]uint64{},
-		revocation: revocationState{sentAt: map[base.NodeID]env.Instant{}},
+		revocation: revocationState{sentAt: map[base.NodeID]env.Instant{}}, hasEarlierBinary: map[base.NodeID]bool{},
 	}
 	c.drift = drift.NewMonitor(drift.File{
 		Self: options.Self, Nodes: options.Nodes, SiteNames: options.SiteNames, ShardCount: options.ShardCount,
@@ -244,7 +246,7 @@ func (c *Controller) Advance() env.Instant {
 	}
 	deadline := c.lastTickAt.Add(timing.TickInterval)
 	if c.isLeading() && c.needsFinalization() {
-		c.leader.FinalizeAfterFullStop()
+		c.finalizeAfterFullStop()
 	} else if c.isLeading() {
 		deadline = min(deadline, c.leader.Advance(c.now, isTick))
 	}

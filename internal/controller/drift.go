@@ -40,12 +40,11 @@ func (c *Controller) needsFinalization() bool {
 	return state != nil && c.drift.GetSupportedVersions().NeedsFullStop(state.Topology.ClusterVersion)
 }
 
-// checkSenderBinary reports whether the controller may act on envelope. It stops the controller if the cluster needs a full
-// stop but a member still runs an earlier binary, because the finalization would stop all such members.
+// checkSenderBinary reports whether the controller may act on envelope. While the cluster needs a full stop, it ignores the members
+// that run an earlier binary. Only a leader among them stops it: otherwise its state may merely lack a committed finalization.
 func (c *Controller) checkSenderBinary(header *wire.Header, envelope *controlpb.Envelope) bool {
-	supported := c.drift.GetSupportedVersions()
 	configuration := envelope.FindConfiguration()
-	if !c.needsFinalization() || configuration == nil || configuration.MaxClusterVersion >= uint32(supported.Max) {
+	if !c.needsFinalization() || configuration == nil {
 		return true
 	}
 	current := c.replica.GetState().Topology
@@ -53,6 +52,26 @@ func (c *Controller) checkSenderBinary(header *wire.Header, envelope *controlpb.
 	if header.ClusterID != current.ClusterID || header.Generation != current.Generation || sender == nil || sender.State == topology.NodeRemoved {
 		return true
 	}
-	c.environment.Stop(supported.MakeFullStopError(sender.Name, current.ClusterVersion))
-	return false
+	supported := c.drift.GetSupportedVersions()
+	isEarlier := configuration.MaxClusterVersion < uint32(supported.Max)
+	switch {
+	case isEarlier && envelope.Peer.GetLeader():
+		c.environment.Stop(supported.MakeFullStopError(sender.Name, current.ClusterVersion))
+	case isEarlier && !c.hasEarlierBinary[sender.ID]:
+		c.options.Logger.Warn("ignoring a member", "error", supported.MakeFullStopError(sender.Name, current.ClusterVersion))
+	}
+	c.hasEarlierBinary[sender.ID] = isEarlier
+	return !isEarlier
+}
+
+// finalizeAfterFullStop stops the leader instead if a member runs an earlier binary, because the finalization would stop all such members.
+func (c *Controller) finalizeAfterFullStop() {
+	current := c.replica.GetState().Topology
+	for _, node := range current.Nodes {
+		if c.hasEarlierBinary[node.ID] {
+			c.environment.Stop(c.drift.GetSupportedVersions().MakeFullStopError(node.Name, current.ClusterVersion))
+			return
+		}
+	}
+	c.leader.FinalizeAfterFullStop()
 }

@@ -2,7 +2,9 @@ package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -148,4 +150,40 @@ func TestEarlierClusterNeedsFullStop(t *testing.T) {
 			requireNoQuarantine(t, c.Fixture)
 		})
 	}
+}
+
+// The cut link keeps the finalization from the secondary site's controllers.
+func TestLateEarlierBinaryStopsNoLaggingController(t *testing.T) {
+	c := startMixedCluster(t, version.V3, 6)
+	require.NoError(t, c.Cluster.KillProcesses(c.Context, devcluster.SiteEast, devcluster.SiteWest))
+	require.NoError(t, c.Cluster.CutLink(c.Context, link.Cut{}))
+	c.restartTogether(append(c.listNames(devcluster.RoleController), "east-1", "east-2", "east-3", "west-1", "west-3")...)
+	c.WaitForLogText("east-controller-1", "after a full stop")
+	require.NoError(t, c.oldRelease.StartProcesses(c.Context, "west-2"))
+	c.WaitForLogText("west-controller-1", "west-2 runs an earlier binary")
+
+	require.NoError(t, c.Cluster.HealLink(c.Context))
+	c.waitForExit("west-2", tooOldText)
+	c.restartTogether("west-2")
+	c.requireUpgradedContents(computeContents(0))
+}
+
+// Without a leader of the earlier release, the controllers of this one can elect each other.
+func TestUpgradedControllerLeaderStopsNoEarlierProcess(t *testing.T) {
+	c := startMixedCluster(t, version.V3, 6)
+	nodeNames := []string{"east-1", "east-2", "east-3", "west-1", "west-3"}
+	controllerNames := []string{"east-controller-1", "east-controller-2"}
+	require.NoError(t, c.Cluster.KillProcesses(c.Context, append(c.listNames(devcluster.RoleController), nodeNames...)...))
+	c.restartTogether(controllerNames...)
+	for _, name := range controllerNames {
+		c.WaitForLogText(name, "west-2 runs an earlier binary")
+	}
+	c.restartTogether(nodeNames...)
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(controllerNames, func(name string) bool { return c.FindServer(name).State == devcluster.StateStopped })
+	}, 2*time.Minute, 100*time.Millisecond, "expected the exit of the elected controller")
+	require.Equal(t, devcluster.StateRunning, c.FindServer("west-2").State)
+
+	c.restartTogether(devcluster.SiteEast, devcluster.SiteWest)
+	c.requireUpgradedContents(computeContents(0))
 }
