@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,9 +15,11 @@ type localOptions struct {
 	// directory receives cluster/ and record/.
 	directory    string
 	clusterFlags []string
-	transferRate int
-	load         recorder.Options
-	faults       driver.Options
+	// earlierBinaryPath, unless empty, starts the cluster, which the first scenario upgrades.
+	earlierBinaryPath string
+	transferRate      int
+	load              recorder.Options
+	faults            driver.Options
 }
 
 func (o localOptions) getRecordDirectory() string { return filepath.Join(o.directory, "record") }
@@ -33,7 +36,9 @@ func recordLocalCluster(ctx context.Context, options localOptions) (err error) {
 	if err := errors.Join(os.MkdirAll(options.directory, 0o755), os.Mkdir(faults.RecordDirectory, 0o755)); err != nil {
 		return err
 	}
-	if _, err := faults.RunCommand(ctx, append([]string{"dev", "up", "--detach", "--arbiter", "--dir", faults.ClusterDirectory}, options.clusterFlags...)...); err != nil {
+	starter := faults.Operator
+	starter.BinaryPath, faults.StartsWithUpgrade = cmp.Or(options.earlierBinaryPath, faults.BinaryPath), options.earlierBinaryPath != ""
+	if _, err := starter.RunCommand(ctx, append([]string{"dev", "up", "--detach", "--arbiter", "--dir", faults.ClusterDirectory}, options.clusterFlags...)...); err != nil {
 		return err
 	}
 	defer func() {
@@ -41,7 +46,7 @@ func recordLocalCluster(ctx context.Context, options localOptions) (err error) {
 		err = errors.Join(err, stopError)
 	}()
 	if load.FollowsFeed {
-		if _, err := faults.RunCommand(ctx, "settings", "set", "--feed-retention", "24h"); err != nil {
+		if _, err := starter.RunCommand(ctx, "settings", "set", "--feed-retention", "24h"); err != nil {
 			return err
 		}
 	}

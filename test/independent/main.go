@@ -55,6 +55,8 @@ func newRunCommand() *cobra.Command {
 	addLoadFlags(command, &options.load)
 	command.Flags().IntVar(&options.transferRate, "transfer-rate", 0, "requests per second of the clients that move money between tags")
 	command.Flags().StringVar(&options.faults.BinaryPath, "binary", "bin/twinkv", "the twinkv executable")
+	command.Flags().StringVar(&options.earlierBinaryPath, "upgrade-from", "", "executable of an earlier release, which starts the cluster; the first scenario upgrades it node by node")
+	command.Flags().BoolVar(&options.faults.ChecksAvailability, "check-availability", true, "limit the mode changes of each scenario, and permit no failed write in a planned operation")
 	command.Flags().StringVar(&options.faults.CPUs, "cluster-cpus", "", "CPUs for the servers, such as 1-5, so that they cannot starve the recorder")
 	command.Flags().StringVar(&options.faults.LinkCPUs, "link-cpus", "", "CPUs for the link emulator")
 	command.Flags().DurationVar(&options.faults.Duration, "duration", 30*time.Minute, "time after which no further scenario starts")

@@ -54,6 +54,9 @@ const (
 	PromiseFeedCopy          = "feed-copy"
 	PromiseFeedFinal         = "feed-final"
 	PromiseFeedCursors       = "feed-cursors"
+	PromiseFeedResets        = "feed-resets"
+	PromiseModeChanges       = "mode-changes"
+	PromisePlannedOperations = "planned-operations"
 	// PromiseOperations covers what the driver sees by itself: recovery, replica checksums and crashes.
 	PromiseOperations = "operations"
 )
@@ -133,6 +136,9 @@ func CheckRecord(input *record.Record, options Options) *Result {
 	c.checkTransfers()
 	c.checkExpiries()
 	c.checkTokenWrites()
+	c.checkModeChanges()
+	c.checkPlannedOperations()
+	c.checkRecoveryHistories()
 	return c.result
 }
 

@@ -23,6 +23,16 @@ type consumer struct {
 	// versions has the last version of each key that has had one.
 	versions   map[string]uint64
 	isFinished bool
+	// gaps are the periods whose changes the consumer has skipped with a restart.
+	gaps []record.Interval
+}
+
+// maxSnapshotDuration bounds the time between the instant that a snapshot names and the writes that it still lacks.
+const maxSnapshotDuration = 2 * time.Second
+
+// mayHaveSkipped reports whether a write that committed within interval can precede a restart of r and follow its last cursor.
+func (r *consumer) mayHaveSkipped(interval record.Interval) bool {
+	return slices.ContainsFunc(r.gaps, interval.Overlaps)
 }
 
 type storedBatch struct {
@@ -40,6 +50,11 @@ type feedIndex struct {
 func (c *checker) buildFeedIndex() *feedIndex {
 	index, keys := &feedIndex{checkpoints: map[string][]*record.FeedCheckpoint{}}, map[string]bool{}
 	for _, batch := range c.FeedBatches {
+		if batch.Restart != nil {
+			for _, write := range batch.Restart.Keys {
+				keys[write.Key] = true
+			}
+		}
 		for _, change := range batch.Changes {
 			for _, write := range change.Writes {
 				keys[write.Key] = true
@@ -80,26 +95,33 @@ func (c *checker) replayFeeds() (consumers []*consumer) {
 			c.addExample(PromiseFeedCursors, "consumer=%s did not reach the snapshot after the last write", name)
 		}
 		c.indexChanges(reader)
+		c.checkResets(reader)
 		consumers = append(consumers, reader)
 	}
 	return consumers
 }
 
 // resumableCodes end a read, and leave its cursor valid.
-var resumableCodes = []string{record.CodeKilled, record.CodeConnectionFailed, record.CodeUnavailable, record.CodeOverloaded}
+var resumableCodes = []string{record.CodeKilled, record.CodeConnectionFailed, record.CodeUnavailable, record.CodeOverloaded, record.CodeClosed}
 
 func (c *checker) replayBatch(reader *consumer, batch *record.FeedBatch, index *feedIndex) {
 	figure := "feed/" + reader.name + "/"
 	switch {
 	case batch.EndCode != "":
 		c.result.Figures[figure+"reads/"+batch.EndCode]++
-		if c.fails(PromiseFeedCursors, slices.Contains(resumableCodes, batch.EndCode)) {
+		isInterrupted := batch.EndCode == record.CodeChangesLost && c.findEvent(record.EventFeedInterruption, func(event *record.Event) bool {
+			return event.Start <= batch.Time && batch.Time <= event.End
+		}) != nil
+		if c.fails(PromiseFeedCursors, isInterrupted || slices.Contains(resumableCodes, batch.EndCode)) {
 			c.addExample(PromiseFeedCursors, "the %s read of consumer=%s ended at %s with code=%s: %s", batch.Transport, reader.name, formatTime(batch.Time), batch.EndCode, batch.Message)
 		}
 		return
 	case batch.IsRollback:
 		c.result.Figures[figure+"rollbacks"]++
 		c.rollBack(reader, batch)
+	case batch.Restart != nil:
+		c.result.Figures[figure+"restarts"]++
+		reader.replaceCopy(batch)
 	default:
 		c.result.Figures[figure+"cursors"]++
 		c.applyBatch(reader, batch)
@@ -132,6 +154,25 @@ func (c *checker) applyBatch(reader *consumer, batch *record.FeedBatch) {
 	reader.batches = append(reader.batches, stored)
 }
 
+// replaceCopy applies the export of a restart.
+func (r *consumer) replaceCopy(batch *record.FeedBatch) {
+	stored, previous := storedBatch{FeedBatch: batch}, r.values
+	r.values = map[string]record.FeedValue{}
+	for _, write := range batch.Restart.Keys {
+		r.setValue(write.Key, write.FeedValue)
+		if _, wasPresent := previous[write.Key]; !wasPresent {
+			previous[write.Key] = record.FeedValue{}
+		}
+	}
+	for key, value := range previous {
+		if r.values[key] != value {
+			stored.replaced = append(stored.replaced, record.FeedWrite{Key: key, FeedValue: value})
+		}
+	}
+	r.batches = append(r.batches, stored)
+	r.gaps = append(r.gaps, record.Interval{Start: batch.Restart.Start - int64(maxSnapshotDuration), End: batch.Restart.End})
+}
+
 func (r *consumer) setValue(key string, value record.FeedValue) {
 	if r.values[key] = value; value == (record.FeedValue{}) {
 		delete(r.values, key)
@@ -153,6 +194,24 @@ func (c *checker) rollBack(reader *consumer, batch *record.FeedBatch) {
 		}
 	}
 	reader.batches = reader.batches[:index+1]
+}
+
+// checkResets requires one reset for each restore or revert, and no other.
+func (c *checker) checkResets(reader *consumer) {
+	var expected, actual []string
+	for _, event := range c.eventsByKind[record.EventRecoveryHistory] {
+		for _, step := range event.Steps {
+			if step.Kind == record.StepRewind {
+				expected = append(expected, step.Prefix)
+			}
+		}
+	}
+	for _, batch := range reader.batches {
+		actual = append(actual, batch.ResetPrefixes...)
+	}
+	if len(expected)+len(actual) > 0 && c.fails(PromiseFeedResets, slices.Equal(expected, actual)) {
+		c.addExample(PromiseFeedResets, "consumer=%s has resets of the prefixes %q, expected %q", reader.name, actual, expected)
+	}
 }
 
 func (c *checker) compareCopy(reader *consumer, checkpoint *record.FeedCheckpoint, index *feedIndex) {

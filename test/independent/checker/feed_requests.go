@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/puvela/twinkv/test/bank"
 	"github.com/puvela/twinkv/test/independent/record"
@@ -97,6 +98,8 @@ func (c *checker) checkFeedRequests(reader *consumer, delivered map[*write]*reco
 		})
 		if change == nil && slices.ContainsFunc(w.effects, reader.hasMerged) {
 			c.result.Figures["feed/"+reader.name+"/merged_writes"]++
+		} else if change == nil && isRetained && reader.mayHaveSkipped(c.computeCommitPeriod(w)) {
+			c.result.Figures["feed/"+reader.name+"/skipped_writes"]++
 		} else if isRetained && reader.isFinished && c.fails(PromiseFeedOnce, change != nil) {
 			c.addExample(PromiseFeedOnce, "consumer=%s lacks write=%d of shard=%d with the attempts %+v", reader.name, w.ID, w.Shard, w.Attempts)
 		}
@@ -115,6 +118,23 @@ func (c *checker) checkFeedRequests(reader *consumer, delivered map[*write]*reco
 			c.addExample(PromiseFeedWhole, "consumer=%s has a change that equals no request: %.600v", reader.name, *changes[0])
 		}
 	}
+}
+
+// computeCommitPeriod returns the lifetime of w, up to the first answer that has shown its only effect.
+func (c *checker) computeCommitPeriod(w *write) record.Interval {
+	period, _ := c.computeLifetime(w)
+	if len(w.effects) == 1 {
+		period.End = min(period.End, w.effects[0].getExposureTime())
+	}
+	return period
+}
+
+// mayHaveSkippedTransfer is mayHaveSkipped for the calls of t. The cluster finishes an unanswered one within transferTimeout.
+func (r *consumer) mayHaveSkippedTransfer(history *record.LedgerHistory, t *bank.Transaction) bool {
+	const transferTimeout = 30 * time.Second
+	return slices.ContainsFunc(history.Calls, func(call *bank.Call) bool {
+		return call.Transaction == t && r.mayHaveSkipped(record.Interval{Start: int64(call.Start), End: int64(min(call.End, call.Start+transferTimeout))})
+	})
 }
 
 // isFinallyRejected reports whether w has a rejection that no promotion can have dropped.
@@ -136,7 +156,9 @@ func (c *checker) checkFeedTransfers(reader *consumer, history *record.LedgerHis
 		} else if len(changes) > 0 {
 			explained[changes[0]] = matchesTransaction(changes[0], t)
 		}
-		if reader.isFinished && final.IsAnswered() && c.fails(PromiseFeedOnce, applied.Contains(t) == (len(changes) > 0)) {
+		if len(changes) == 0 && applied.Contains(t) && reader.mayHaveSkippedTransfer(history, t) {
+			c.result.Figures["feed/"+reader.name+"/skipped_transfers"]++
+		} else if reader.isFinished && final.IsAnswered() && c.fails(PromiseFeedOnce, applied.Contains(t) == (len(changes) > 0)) {
 			c.addExample(PromiseFeedOnce, "consumer=%s has %d changes of %.600s, which has is_applied=%t in the read-back", reader.name, len(changes), t, applied.Contains(t))
 		}
 	}

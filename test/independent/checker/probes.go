@@ -25,12 +25,13 @@ func (c *checker) checkExpiries() {
 	}
 }
 
-// checkTokenWrites checks that a recovery token is the same in all shards, and rises exactly at a promotion.
+// checkTokenWrites checks that a recovery token is the same in all shards, and rises exactly at a promotion or a forced recovery.
 func (c *checker) checkTokenWrites() {
+	recoveries := slices.Concat(c.eventsByKind[record.EventPromotion], c.eventsByKind[record.EventForcedRecovery])
 	for _, write := range c.TokenWrites {
 		c.checkCall("token-write", write.Call, write.GetDuration())
-		mustChange := slices.ContainsFunc(c.promotions, func(p *promotion) bool { return write.Source.End < p.Start && p.End < write.Start })
-		mayChange := slices.ContainsFunc(c.promotions, func(p *promotion) bool { return write.Source.Start <= p.End && p.Start <= write.End })
+		mustChange := slices.ContainsFunc(recoveries, func(p *record.Event) bool { return write.Source.End < p.Start && p.End < write.Start })
+		mayChange := slices.ContainsFunc(recoveries, func(p *record.Event) bool { return write.Source.Start <= p.End && p.Start <= write.End })
 		var holds bool
 		switch write.Code {
 		case "":

@@ -40,6 +40,10 @@ type Options struct {
 	Duration  time.Duration
 	Seed      uint64
 	Logger    *slog.Logger
+	// StartsWithUpgrade is set if an earlier release has started the cluster. The first scenario then upgrades it to BinaryPath.
+	StartsWithUpgrade bool
+	// ChecksAvailability adds the limits on mode changes and failed writes, which need servers that are not starved of CPU.
+	ChecksAvailability bool
 	// Restrictions are those of the running recorder.
 	Restrictions *recorder.Restrictions
 	// Transfers is that of the running recorder, or nil. Each scenario is one of its rounds.
@@ -56,24 +60,33 @@ type process struct {
 	DataDirectory string `json:"data_directory"`
 }
 
+type missingWrites struct {
+	ID   string    `json:"id"`
+	Time time.Time `json:"time"`
+}
+
 type status struct {
-	ClusterName           string `json:"cluster_name"`
-	Mode                  string `json:"mode"`
-	StateID               uint64 `json:"state_id"`
-	PrimarySite           string `json:"primary_site"`
-	SecondarySite         string `json:"secondary_site"`
-	Stale                 bool   `json:"stale"`
-	ShardCount            int    `json:"shard_count"`
-	ServingShardCount     int    `json:"serving_shard_count"`
-	UnsettledShardCount   int    `json:"unsettled_shard_count"`
-	UnprotectedShardCount int    `json:"unprotected_shard_count"`
-	ThirdVoterShardCount  int    `json:"third_voter_shard_count"`
-	Operation             string `json:"operation"`
-	WaitingFor            string `json:"waiting_for"`
-	SecondarySnapshot     string `json:"secondary_snapshot"`
-	SyncProvable          bool   `json:"sync_provable"`
-	AsyncBlocked          bool   `json:"async_blocked"`
-	SwitchoverRunning     bool   `json:"switchover_running"`
+	MissingWrites         []missingWrites `json:"missing_writes"`
+	ClusterVersion        int             `json:"cluster_version"`
+	Degraded              bool            `json:"degraded"`
+	LaggingShardCount     int             `json:"lagging_shard_count"`
+	ClusterName           string          `json:"cluster_name"`
+	Mode                  string          `json:"mode"`
+	StateID               uint64          `json:"state_id"`
+	PrimarySite           string          `json:"primary_site"`
+	SecondarySite         string          `json:"secondary_site"`
+	Stale                 bool            `json:"stale"`
+	ShardCount            int             `json:"shard_count"`
+	ServingShardCount     int             `json:"serving_shard_count"`
+	UnsettledShardCount   int             `json:"unsettled_shard_count"`
+	UnprotectedShardCount int             `json:"unprotected_shard_count"`
+	ThirdVoterShardCount  int             `json:"third_voter_shard_count"`
+	Operation             string          `json:"operation"`
+	WaitingFor            string          `json:"waiting_for"`
+	SecondarySnapshot     string          `json:"secondary_snapshot"`
+	SyncProvable          bool            `json:"sync_provable"`
+	AsyncBlocked          bool            `json:"async_blocked"`
+	SwitchoverRunning     bool            `json:"switchover_running"`
 	Promotion             struct {
 		Amended         bool     `json:"amended"`
 		UnexportedNodes []string `json:"unexported_nodes"`
@@ -121,14 +134,17 @@ func InjectFaults(ctx context.Context, options Options) error {
 		}
 	}
 	end := time.Now().Add(options.Duration)
+	if options.StartsWithUpgrade {
+		d.runScenario("upgrade", (*driver).upgradeCluster)
+	}
 	for _, name := range options.Scenarios {
-		d.runScenario(name)
+		d.runScenario(name, scenarios[name])
 	}
 	names := slices.DeleteFunc(ListScenarios(), func(name string) bool { return slices.Contains(options.Scenarios, name) })
 	for ; d.ctx.Err() == nil && time.Now().Before(end); names = ListScenarios() {
 		for _, index := range d.random.Perm(len(names)) {
 			if time.Now().Before(end) {
-				d.runScenario(names[index])
+				d.runScenario(names[index], scenarios[names[index]])
 			}
 		}
 	}
@@ -140,11 +156,10 @@ func InjectFaults(ctx context.Context, options Options) error {
 	return d.appendEvent(record.GetTime(), record.Event{Kind: record.EventFailure, Detail: context.Cause(d.ctx).Error()})
 }
 
-func (d *driver) runScenario(name string) {
+func (d *driver) runScenario(name string, run func(*driver)) {
 	if d.ctx.Err() != nil {
 		return
 	}
-	run := scenarios[name]
 	if run == nil {
 		d.fail(fmt.Errorf("scenario=%q, expected one of %v", name, ListScenarios()))
 		return
@@ -155,8 +170,11 @@ func (d *driver) runScenario(name string) {
 		if d.Transfers.StartRound(d.ctx); d.Transfers != nil {
 			d.sleepFor(transferWarmUp)
 		}
-		run(d)
-		d.waitUntilHealthy()
+		d.limitModeChanges(name, func() {
+			run(d)
+			d.waitUntilHealthy()
+		})
+		d.resetRecoveryDelay()
 		d.checkError(d.Transfers.FinishRound(d.ctx))
 	})
 	d.deleteQuarantinedStores()
@@ -257,7 +275,10 @@ func (d *driver) waitUntilHealthy() {
 		}
 		return isHealthy
 	})
-	// This resets the wait before sync-recover, which doubles with each outage.
+}
+
+// resetRecoveryDelay resets the wait before sync-recover, which doubles with each outage.
+func (d *driver) resetRecoveryDelay() {
 	d.runCommand("maintenance", "start", "--no-wait")
 	d.runCommand("maintenance", "end")
 }

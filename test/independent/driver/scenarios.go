@@ -49,6 +49,15 @@ var scenarios = map[string]func(*driver){
 	"overlap-rejoin":       (*driver).disturbRejoin,
 	"incremental-rejoin":   (*driver).measureRejoin,
 
+	"drop-link-briefly": (*driver).dropLinkBriefly,
+	"rolling-restart":   (*driver).restartSomeProcesses,
+	"conflicts":         func(d *driver) { d.recordHistory(record.PromiseConflicts, (*history).resolveConflicts) },
+	"recover-sync":      func(d *driver) { d.recordFeedInterruption(record.PromiseForcedRecovery, (*history).recoverInSync) },
+	"recover-async":     func(d *driver) { d.recordFeedInterruption(record.PromiseForcedRecovery, (*history).recoverInAsync) },
+	"revert":            func(d *driver) { d.recordHistory(record.PromiseRewind, (*history).revertPrefix) },
+	"restore":           func(d *driver) { d.recordHistory(record.PromiseRewind, (*history).restorePrefix) },
+	"salvage":           func(d *driver) { d.recordFeedInterruption(record.PromiseSalvage, (*history).salvageShard) },
+
 	"unmounted-disks":     (*driver).unmountNeededDisks,
 	"swapped-disks":       (*driver).swapDisks,
 	"old-disk-reboot":     (*driver).rebootOnOldDisk,
@@ -256,7 +265,7 @@ func (d *driver) restartSite(target string) {
 }
 
 func (d *driver) switchSites() {
-	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() { d.startSwitchover() })
+	d.recordDuring(record.Event{Kind: record.EventSwitchover}, func() { d.runPlannedOperation("switchover", func() { d.startSwitchover() }) })
 }
 
 // startSwitchover retries while the cluster refuses the switchover because it has begun to move replicas.

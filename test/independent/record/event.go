@@ -32,6 +32,16 @@ const (
 	EventPromotion = "promotion"
 	// EventExport: "dr reconcile" read all disks that the Generation's primary site had.
 	EventExport = "export"
+	// EventModeLimit: the faults within the Interval permit AsyncSwitches. Detail names their scenario.
+	EventModeLimit = "mode-limit"
+	// EventPlannedOperation: the only disturbance within the Interval was the restart, upgrade or switchover in Detail.
+	EventPlannedOperation = "planned-operation"
+	// EventForcedRecovery: "dr recover" ran within the Interval, and every shard had learned of it by the end.
+	EventForcedRecovery = "forced-recovery"
+	// EventFeedInterruption: a forced recovery or a salvage ran within the Interval, and each consumer had a later cursor by the end.
+	EventFeedInterruption = "feed-interruption"
+	// EventRecoveryHistory: Steps ran in order. Detail is the promise that they test.
+	EventRecoveryHistory = "recovery-history"
 	// EventFailure: the driver itself saw a broken promise, which Detail describes.
 	EventFailure = "failure"
 )
@@ -55,6 +65,16 @@ type Event struct {
 	// Generation is the fenced generation of an EventExport or an EventRestoration.
 	Generation     uint32          `json:"generation,omitempty"`
 	ExportedWrites []ExportedWrite `json:"exported_writes,omitempty"`
+	// AsyncSwitches belongs to EventModeLimit.
+	AsyncSwitches CountRange `json:"async_switches,omitzero"`
+	// Steps belong to EventRecoveryHistory.
+	Steps []RecoveryStep `json:"steps,omitempty"`
+}
+
+// CountRange includes both of its ends.
+type CountRange struct {
+	Min int `json:"min"`
+	Max int `json:"max"`
 }
 
 // AffectsShard reports whether Shards is empty or contains shard.

@@ -17,13 +17,23 @@ type FeedBatch struct {
 	// Changes lead to Snapshot. The first batch has none.
 	Changes  []FeedChange `json:"changes,omitempty"`
 	Snapshot string       `json:"snapshot,omitempty"`
+	// ResetPrefixes has the prefix of each reset line before the cursor.
+	ResetPrefixes []string `json:"reset_prefixes,omitempty"`
 	// IsRollback discards the batches after the last one with Snapshot.
 	IsRollback bool `json:"is_rollback,omitempty"`
+	// Restart is set if the consumer has replaced its copy with all keys of Snapshot, after CodeChangesLost.
+	Restart *FeedRestart `json:"restart,omitempty"`
 	// IsFinal is set if Snapshot follows the last write.
 	IsFinal bool `json:"is_final,omitempty"`
 	// EndCode is set if a read has ended instead. It is the code of an error, or CodeKilled.
 	EndCode string `json:"end_code,omitempty"`
 	Message string `json:"message,omitempty"`
+}
+
+// FeedRestart is an export. The Interval lies between the snapshot of the last cursor and that of the export.
+type FeedRestart struct {
+	Interval
+	Keys []FeedWrite `json:"keys,omitempty"`
 }
 
 // FeedChange is one line with writes, without the keys of other runs.

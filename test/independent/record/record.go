@@ -20,6 +20,8 @@ const (
 	CodeUnavailable     = "unavailable"
 	CodeRequestIDReused = "request_id_reused"
 	CodeLimitExceeded   = "limit_exceeded"
+	CodeChangesLost     = "changes_lost"
+	CodeClosed          = "closed"
 	// CodeConnectionFailed is the recorder's code for a gRPC or HTTP call that ended without a response.
 	CodeConnectionFailed = "connection_failed"
 	// CodeNoResponse is the recorder's code for a gRPC or HTTP call that it abandoned after max_write_stall.

@@ -27,6 +27,8 @@ type feedConsumer struct {
 	includesSingleSite bool
 	// position has the option "snapshot" or "cursor" of the next read.
 	position struct{ option, token string }
+	// snapshotTime is that of position.
+	snapshotTime time.Time
 	// lifetimeScale counts the consecutive reads that were killed before their first cursor, as in a long backlog.
 	lifetimeScale  int
 	nextCheckpoint time.Time
@@ -53,12 +55,34 @@ func (r *recorder) startFeeds() (*feeds, error) {
 	}
 	for _, includesSingleSite := range []bool{false, true} {
 		c := &feedConsumer{recorder: r, includesSingleSite: includesSingleSite}
-		c.storeBatch(&record.FeedBatch{Snapshot: snapshot.String()})
-		c.position.option, c.position.token = "snapshot", snapshot.String()
+		c.startAtSnapshot(snapshot, nil)
+		r.options.Restrictions.feedTimes.Store(c, time.Time{})
 		f.consumers = append(f.consumers, c)
 		f.reads.Go(func() { c.followFeed(ctx, "") })
 	}
 	return f, nil
+}
+
+func (c *feedConsumer) startAtSnapshot(snapshot client.Snapshot, restart *record.FeedRestart) {
+	c.storeBatch(&record.FeedBatch{Snapshot: snapshot.String(), Restart: restart})
+	c.position.option, c.position.token, c.snapshotTime = "snapshot", snapshot.String(), snapshot.GetTime()
+}
+
+// restartFromExport changes nothing after an error, so that the next read ends with changes_lost again.
+func (c *feedConsumer) restartFromExport() {
+	snapshot, err := c.createSnapshotWithRetries()
+	if err != nil {
+		return
+	}
+	restart := &record.FeedRestart{Interval: record.Interval{Start: c.snapshotTime.UnixNano(), End: record.GetTime()}}
+	for _, prefix := range []string{c.prefix, ledgerPrefix + c.prefix} {
+		keys, err := c.scanFeedKeys(snapshot, prefix)
+		if err != nil {
+			return
+		}
+		restart.Keys = append(restart.Keys, keys...)
+	}
+	c.startAtSnapshot(snapshot, restart)
 }
 
 func (r *recorder) createSnapshotWithRetries() (snapshot client.Snapshot, err error) {
@@ -120,8 +144,13 @@ func (c *feedConsumer) readOnce(ctx context.Context, until string) (isFinished b
 	}
 	transport := c.chooseFeedTransport()
 	var changes []record.FeedChange
+	var resetPrefixes []string
 	err := transport.readLines(ctx, options, func(line *feedLine) {
 		c.raiseHighestStateID(line.StateID)
+		if line.IsReset {
+			resetPrefixes = append(resetPrefixes, line.Prefix)
+			return
+		}
 		cursor := cmp.Or(line.Cursor, line.Rollback)
 		if cursor == "" {
 			if change := line.convertChange(c.isOwnKey); len(change.Writes) > 0 {
@@ -131,11 +160,15 @@ func (c *feedConsumer) readOnce(ctx context.Context, until string) (isFinished b
 		}
 		batch := &record.FeedBatch{Transport: transport.name, Snapshot: line.Snapshot, IsRollback: line.Rollback != "", IsFinal: line.Snapshot == until}
 		if !batch.IsRollback {
-			batch.Changes = changes
+			batch.Changes, batch.ResetPrefixes = changes, resetPrefixes
 		}
 		c.storeBatch(batch)
 		c.position.option, c.position.token = "cursor", cursor
-		changes, isFinished, c.lifetimeScale = nil, batch.IsFinal, 0
+		changes, resetPrefixes, isFinished, c.lifetimeScale = nil, nil, batch.IsFinal, 0
+		if snapshot, err := client.ParseSnapshot(line.Snapshot); err == nil {
+			c.snapshotTime = snapshot.GetTime()
+			c.options.Restrictions.feedTimes.Store(c, c.snapshotTime)
+		}
 		c.startCheckpoint(line.Snapshot)
 	})
 	if isFinished {
@@ -151,6 +184,9 @@ func (c *feedConsumer) readOnce(ctx context.Context, until string) (isFinished b
 		}
 	}
 	c.storeBatch(end)
+	if end.EndCode == record.CodeChangesLost && until == "" {
+		c.restartFromExport()
+	}
 	return false
 }
 
@@ -191,14 +227,19 @@ func (r *recorder) recordCheckpoint(token, prefix string) error {
 	if err != nil {
 		return err
 	}
-	values := &record.FeedCheckpoint{Snapshot: token, Prefix: prefix}
-	if err := scanItems(context.Background(), r.goClients[0].WithSnapshot(snapshot), prefix, func(item client.Item) {
-		values.Keys = append(values.Keys, record.FeedWrite{Key: string(item.Key), FeedValue: convertFeedValue(item)})
-	}); err != nil {
+	keys, err := r.scanFeedKeys(snapshot, prefix)
+	if err != nil {
 		return fmt.Errorf("scan prefix=%q in snapshot=%s: %w", prefix, token, err)
 	}
-	r.writer.AppendLine(record.Line{FeedCheckpoint: values})
+	r.writer.AppendLine(record.Line{FeedCheckpoint: &record.FeedCheckpoint{Snapshot: token, Prefix: prefix, Keys: keys}})
 	return nil
+}
+
+func (r *recorder) scanFeedKeys(snapshot client.Snapshot, prefix string) (keys []record.FeedWrite, err error) {
+	err = scanItems(context.Background(), r.goClients[0].WithSnapshot(snapshot), prefix, func(item client.Item) {
+		keys = append(keys, record.FeedWrite{Key: string(item.Key), FeedValue: convertFeedValue(item)})
+	})
+	return keys, err
 }
 
 func convertFeedValue(item client.Item) record.FeedValue {

@@ -35,9 +35,10 @@ type feedLine struct {
 	Cursor   string `json:"cursor"`
 	Snapshot string `json:"snapshot"`
 	// Rollback is a cursor too.
-	Rollback string          `json:"rollback"`
-	Reset    json.RawMessage `json:"reset"`
-	Error    *jsonError      `json:"error"`
+	Rollback string     `json:"rollback"`
+	IsReset  bool       `json:"reset"`
+	Prefix   string     `json:"prefix"`
+	Error    *jsonError `json:"error"`
 }
 
 func (l *feedLine) convertChange(isIncluded func(key string) bool) record.FeedChange {
@@ -78,8 +79,6 @@ func decodeFeedLines(source io.Reader, consume func(*feedLine)) error {
 			return err
 		case line.Error != nil:
 			return line.Error.convertError()
-		case line.Reset != nil:
-			return &client.Error{Code: "unexpected_reset", Message: string(line.Reset)} // No scenario restores or reverts.
 		}
 		consume(line)
 	}

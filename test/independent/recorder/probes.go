@@ -36,6 +36,12 @@ func (r *recorder) runProbeCall(function func(context.Context, *client.Client) e
 	return call, true
 }
 
+// runProbeWrite is runProbeCall, unless writes are suspended.
+func (r *recorder) runProbeWrite(function func(context.Context, *client.Client) error) (call record.Call, isSent bool) {
+	r.options.Restrictions.runUnlessSuspended(func() { call, isSent = r.runProbeCall(function) })
+	return call, isSent
+}
+
 // probeKey returns CodeNotFound for an absent key, and the empty code for a present one.
 func (r *recorder) probeKey(key []byte) (call record.Call, item client.Item) {
 	call, isSent := r.runProbeCall(func(ctx context.Context, target *client.Client) (err error) {
@@ -52,7 +58,7 @@ func (r *recorder) probeKey(key []byte) (call record.Call, item client.Item) {
 func (r *recorder) probeExpiry() {
 	key := r.newProbeKey()
 	expiry := &record.Expiry{Key: string(key), Shard: r.goClients[0].ComputeShard(key), TTL: time.Second + rand.N(maxTTL).Truncate(time.Millisecond)}
-	call, isSent := r.runProbeCall(func(ctx context.Context, target *client.Client) error {
+	call, isSent := r.runProbeWrite(func(ctx context.Context, target *client.Client) error {
 		_, err := target.Put(ctx, key, key, client.WithTTL(expiry.TTL))
 		return err
 	})
@@ -81,7 +87,7 @@ func (r *recorder) probeRecoveryToken() {
 	key := r.newProbeKey()
 	write := &record.TokenWrite{Key: string(key), Source: source.Interval, RequiredToken: item.RecoveryToken}
 	var isSent bool
-	write.Call, isSent = r.runProbeCall(func(ctx context.Context, target *client.Client) error {
+	write.Call, isSent = r.runProbeWrite(func(ctx context.Context, target *client.Client) error {
 		result, err := target.Put(ctx, key, key, client.IfRecoveryToken(write.RequiredToken))
 		if write.ReturnedToken = result.RecoveryToken; err != nil {
 			write.ReturnedToken = setFailure(&record.Call{}, err).RecoveryToken

@@ -90,7 +90,7 @@ func (r *recorder) runAction() {
 		for range 1 + rand.IntN(5) {
 			keys, writes = append(keys, r.chooseKey()), append(writes, r.chooseWrite())
 		}
-		r.runBatch(keys, writes)
+		r.options.Restrictions.runUnlessSuspended(func() { r.runBatch(keys, writes) })
 	}
 }
 

@@ -45,8 +45,13 @@ func buildTransaction(write *record.Write) *client.Transaction {
 	return transaction
 }
 
-// sendWrite makes one attempt. One in fifty has a deadline so short that it often expires in flight.
-func (r *recorder) sendWrite(write *record.Write) {
+// sendWrite makes one attempt, unless writes are suspended.
+func (r *recorder) sendWrite(write *record.Write) (isSent bool) {
+	return r.options.Restrictions.runUnlessSuspended(func() { r.sendAttempt(write) })
+}
+
+// sendAttempt calls the cluster once. One call in fifty has a deadline so short that it often expires in flight.
+func (r *recorder) sendAttempt(write *record.Write) {
 	var result client.WriteResult
 	transaction, hasShortDeadline := buildTransaction(write), rand.IntN(50) == 0
 	call, err := r.runCall(func(ctx context.Context, target store) (err error) {
@@ -99,8 +104,9 @@ func finalizeFirstRejection(err error) {
 }
 
 func (r *recorder) runWrite(write *record.Write) {
-	r.sendWrite(write)
-	r.finishWrite(write)
+	if r.sendWrite(write) {
+		r.finishWrite(write)
+	}
 }
 
 // finishWrite follows the first attempt. It retries most unknown outcomes until they are known, repeats
@@ -123,8 +129,9 @@ func (r *recorder) finishWrite(write *record.Write) {
 	case draw == 4 && code == "" && write.Mutations[0].Add == nil && write.Mutations[0].ValueSize < maxOrdinaryValueSize:
 		other := r.newWrite(nil, newPut(write.Mutations[0].Key))
 		other.RequestID = write.RequestID
-		r.sendWrite(other)
-		r.writer.AppendLine(record.Line{Write: other})
+		if r.sendWrite(other) {
+			r.writer.AppendLine(record.Line{Write: other})
+		}
 	}
 	r.writer.AppendLine(record.Line{Write: write})
 }
