@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puvela/twinkv/test/bank"
@@ -154,7 +155,7 @@ func (c *checker) checkFeedTransfers(reader *consumer, history *record.LedgerHis
 			c.result.Figures["feed/"+reader.name+"/partial_changes"]++
 			explained[changes[0]] = changes[0].IsPartial
 		} else if len(changes) > 0 {
-			explained[changes[0]] = matchesTransaction(changes[0], t)
+			explained[changes[0]] = matchesTransaction(changes[0], t) && (!changes[0].IsPartial || c.mayHaveLostConditions(history, t))
 		}
 		if len(changes) == 0 && applied.Contains(t) && reader.mayHaveSkippedTransfer(history, t) {
 			c.result.Figures["feed/"+reader.name+"/skipped_transfers"]++
@@ -185,7 +186,18 @@ func matchesTransaction(change *record.FeedChange, t *bank.Transaction) bool {
 			actual[write.Key] = keyEffect{value: write.Text}
 		}
 	}
-	return !change.IsPartial && maps.Equal(expected, actual)
+	return maps.Equal(expected, actual)
+}
+
+// mayHaveLostConditions reports whether the next promotion may have dropped a part of t that has only conditions. Its change
+// is then partial, although it has every write.
+func (c *checker) mayHaveLostConditions(history *record.LedgerHistory, t *bank.Transaction) bool {
+	start := int64(history.FindFirstCall(t).Start)
+	index := slices.IndexFunc(c.promotions, func(p *promotion) bool { return start <= p.FencedAt })
+	return index >= 0 && c.promotions[index].HasConfirmedLoss && slices.ContainsFunc(t.Conditions, func(condition bank.Condition) bool {
+		tagPrefix, _, _ := strings.Cut(condition.Key, "}")
+		return !slices.ContainsFunc(t.Writes, func(write bank.Write) bool { return strings.HasPrefix(write.Key, tagPrefix+"}") })
+	})
 }
 
 // checkFeedIDs requires that both consumers have the same ID for a request.

@@ -85,6 +85,12 @@ func (f *feedFixture) deliverMerged(w *record.Write, version uint64) {
 	}
 }
 
+// markTransferPartial gives the first transfer a condition on an absent key, and its change the partial flag.
+func (f *feedFixture) markTransferPartial(conditionKey string, hasConfirmedLoss bool) {
+	f.Ledgers.Histories[0].Transactions[0].Conditions = []bank.Condition{{Key: conditionKey}}
+	f.early.Changes[5].IsPartial, f.promotion.HasConfirmedLoss = true, hasConfirmedLoss
+}
+
 func TestWrongFeedsAreReported(t *testing.T) {
 	const deletionIndex, transferIndex, sumIndex = 3, 5, 6
 	for name, test := range map[string]struct {
@@ -108,30 +114,33 @@ func TestWrongFeedsAreReported(t *testing.T) {
 				makeFailure(24, "timeout", record.OutcomeUnknown, 0), makeFailure(26, record.CodeConditionFailed, record.OutcomeNotApplied, 15)), 0))
 			f.promotion.Shards = nil
 		}, PromiseFeedOnce},
-		"dropped transfer":               {func(f *feedFixture) { f.deliverLate(makeTransferChange(f.asyncCall.Transaction)) }, PromiseFeedOnce},
-		"part of a write":                {func(f *feedFixture) { f.early.Changes[1].Writes = f.early.Changes[1].Writes[1:] }, PromiseFeedWhole},
-		"part of a transfer":             {func(f *feedFixture) { f.early.Changes[transferIndex].Writes[0].Add = new(int64(0)) }, PromiseFeedWhole},
-		"false partial flag":             {func(f *feedFixture) { f.early.Changes[transferIndex].IsPartial = true }, PromiseFeedWhole},
-		"missing partial flag":           {func(f *feedFixture) { delete(f.finalRead.Values, "l/{a}/receipt/0") }, PromiseFeedWhole},
-		"unknown request":                {func(f *feedFixture) { f.deliverLate(makeChange(&record.Write{RequestID: "other"}, 99)) }, PromiseFeedWhole},
-		"wrong sum":                      {func(f *feedFixture) { f.early.Changes[sumIndex].Writes[0].Text = "-4" }, PromiseFeedCopy},
-		"reordered writes":               {func(f *feedFixture) { slices.Reverse(f.early.Changes[:2]) }, PromiseFeedCopy},
-		"key only in the copy":           {func(f *feedFixture) { f.checkpoint.Keys = nil }, PromiseFeedCopy},
-		"other value":                    {func(f *feedFixture) { f.checkpoint.Keys = makeChange(f.first, 10).Writes }, PromiseFeedCopy},
-		"dropped write":                  {func(f *feedFixture) { f.deliverLate(makeChange(f.asyncWrite, 16)) }, PromiseFeedFinal},
-		"short rollback":                 {func(f *feedFixture) { f.rollback.Snapshot = f.async.Snapshot }, PromiseFeedFinal},
-		"unknown rollback":               {func(f *feedFixture) { f.rollback.Snapshot = "other" }, PromiseFeedFinal},
-		"early rollback":                 {func(f *feedFixture) { f.rollback.Time = f.async.Time }, PromiseFeedFinal},
-		"default rollback":               {func(f *feedFixture) { f.final.IsRollback, f.final.Snapshot = true, "early" }, PromiseFeedFinal},
-		"unfinished feed":                {func(f *feedFixture) { f.final.IsFinal = false }, PromiseFeedCursors},
-		"restart":                        {func(f *feedFixture) { f.restartFeed() }, ""},
-		"restart without a recovery":     {func(f *feedFixture) { f.restartFeed().End = 21e9 }, PromiseFeedCursors},
-		"missing write before a restart": {func(f *feedFixture) { f.restartFeed(); f.early.Restart.Start = 20e9 }, PromiseFeedOnce},
-		"missing write after a restart":  {func(f *feedFixture) { f.restartFeed(); f.final.Changes = nil }, PromiseFeedOnce},
-		"incomplete export":              {func(f *feedFixture) { f.restartFeed(); f.early.Restart.Keys = nil }, PromiseFeedCopy},
-		"reset":                          {func(f *feedFixture) { f.addRewind(true) }, ""},
-		"missing reset":                  {func(f *feedFixture) { f.addRewind(false) }, PromiseFeedResets},
-		"reset without a revert":         {func(f *feedFixture) { f.final.ResetPrefixes = []string{"h/"} }, PromiseFeedResets},
+		"dropped transfer":                     {func(f *feedFixture) { f.deliverLate(makeTransferChange(f.asyncCall.Transaction)) }, PromiseFeedOnce},
+		"part of a write":                      {func(f *feedFixture) { f.early.Changes[1].Writes = f.early.Changes[1].Writes[1:] }, PromiseFeedWhole},
+		"part of a transfer":                   {func(f *feedFixture) { f.early.Changes[transferIndex].Writes[0].Add = new(int64(0)) }, PromiseFeedWhole},
+		"false partial flag":                   {func(f *feedFixture) { f.early.Changes[transferIndex].IsPartial = true }, PromiseFeedWhole},
+		"missing partial flag":                 {func(f *feedFixture) { delete(f.finalRead.Values, "l/{a}/receipt/0") }, PromiseFeedWhole},
+		"unknown request":                      {func(f *feedFixture) { f.deliverLate(makeChange(&record.Write{RequestID: "other"}, 99)) }, PromiseFeedWhole},
+		"wrong sum":                            {func(f *feedFixture) { f.early.Changes[sumIndex].Writes[0].Text = "-4" }, PromiseFeedCopy},
+		"reordered writes":                     {func(f *feedFixture) { slices.Reverse(f.early.Changes[:2]) }, PromiseFeedCopy},
+		"key only in the copy":                 {func(f *feedFixture) { f.checkpoint.Keys = nil }, PromiseFeedCopy},
+		"other value":                          {func(f *feedFixture) { f.checkpoint.Keys = makeChange(f.first, 10).Writes }, PromiseFeedCopy},
+		"dropped write":                        {func(f *feedFixture) { f.deliverLate(makeChange(f.asyncWrite, 16)) }, PromiseFeedFinal},
+		"short rollback":                       {func(f *feedFixture) { f.rollback.Snapshot = f.async.Snapshot }, PromiseFeedFinal},
+		"unknown rollback":                     {func(f *feedFixture) { f.rollback.Snapshot = "other" }, PromiseFeedFinal},
+		"early rollback":                       {func(f *feedFixture) { f.rollback.Time = f.async.Time }, PromiseFeedFinal},
+		"default rollback":                     {func(f *feedFixture) { f.final.IsRollback, f.final.Snapshot = true, "early" }, PromiseFeedFinal},
+		"unfinished feed":                      {func(f *feedFixture) { f.final.IsFinal = false }, PromiseFeedCursors},
+		"partial flag for a dropped condition": {func(f *feedFixture) { f.markTransferPartial("l/{c}/balance", true) }, ""},
+		"partial flag for a condition beside a write": {func(f *feedFixture) { f.markTransferPartial("l/{a}/register", true) }, PromiseFeedWhole},
+		"partial flag without a confirmed loss":       {func(f *feedFixture) { f.markTransferPartial("l/{c}/balance", false) }, PromiseFeedWhole},
+		"restart":                                     {func(f *feedFixture) { f.restartFeed() }, ""},
+		"restart without a recovery":                  {func(f *feedFixture) { f.restartFeed().End = 21e9 }, PromiseFeedCursors},
+		"missing write before a restart":              {func(f *feedFixture) { f.restartFeed(); f.early.Restart.Start = 20e9 }, PromiseFeedOnce},
+		"missing write after a restart":               {func(f *feedFixture) { f.restartFeed(); f.final.Changes = nil }, PromiseFeedOnce},
+		"incomplete export":                           {func(f *feedFixture) { f.restartFeed(); f.early.Restart.Keys = nil }, PromiseFeedCopy},
+		"reset":                                       {func(f *feedFixture) { f.addRewind(true) }, ""},
+		"missing reset":                               {func(f *feedFixture) { f.addRewind(false) }, PromiseFeedResets},
+		"reset without a revert":                      {func(f *feedFixture) { f.final.ResetPrefixes = []string{"h/"} }, PromiseFeedResets},
 		"lost cursor": {func(f *feedFixture) {
 			f.FeedBatches = append(f.FeedBatches, &record.FeedBatch{EndCode: "changes_lost"})
 		}, PromiseFeedCursors},
