@@ -291,7 +291,7 @@ func convertRejection(response *command.Response) *Error {
 	} else if result.Status.IsAdditionFailure() {
 		failure = convertAdditionFailure(result)
 	} else if result.Status == command.StatusRecoveryTokenChanged {
-		failure = newError(CodeRecoveryTokenChanged, fmt.Sprintf("a promotion or a forced recovery has raised the recovery token to %d, "+
+		failure = newError(CodeRecoveryTokenChanged, fmt.Sprintf("a promotion, a forced recovery or a replacement of the cluster has changed the recovery token to %d, "+
 			"and may have dropped earlier writes and rejections; check those before you send the new token", response.RecoveryToken))
 	} else if result.Status == command.StatusPartlyReverted {
 		failure = newError(CodePartlyReverted, "the write may have been sent before, and a restore, a revert or a salvage may have removed its result or a part of it, "+

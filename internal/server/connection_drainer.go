@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/net/inputage"
 	"github.com/puvela/twinkv/internal/periodic"
@@ -48,7 +49,7 @@ func (d *connectionDrainer) checkToken(clients clientSource) {
 		return
 	}
 	token := embedded.GetRecoveryToken()
-	if token <= max(d.token.Load(), uint64(recoverytoken.First)) {
+	if token <= max(d.token.Load(), uint64(recoverytoken.First+recoverytoken.ComputeOffset(base.ClusterID(embedded.GetClusterID())))) {
 		return
 	}
 	d.mutex.Lock()

@@ -15,6 +15,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/env"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/core/wire"
 	"github.com/puvela/twinkv/internal/protocol/mode"
 	"github.com/puvela/twinkv/internal/protocol/raft"
@@ -121,6 +122,9 @@ func (r *Replica) tryBootstrap() {
 	}
 	if r.shouldCreateGroup(1) {
 		clusterID := base.ClusterID(r.environment.GetRandom().Uint64() | 1)
+		if r.options.Versions.Max >= version.V6 {
+			clusterID = (clusterID | 2) - 1 // It is even and not zero.
+		}
 		r.createGroup(r.options.Spec.MakeBootstrapState(clusterID, r.options.Versions.Max, r.environment.GetWallTime()))
 	}
 }

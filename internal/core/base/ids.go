@@ -3,7 +3,8 @@ package base
 
 import "fmt"
 
-// ClusterID is chosen at random when a cluster bootstraps. Zero means unknown.
+// ClusterID is chosen at random when a cluster bootstraps. Zero means unknown. It is even if the cluster was created at
+// cluster version 6 or later, and odd otherwise.
 type ClusterID uint64
 
 // Generation counts forced promotions. A new cluster has generation 1.

@@ -11,6 +11,7 @@
 //   - No shard executes a write whose Claim precedes that shard's last recovery.
 //   - A Claim with IsCondition is not executed after a recovery of any shard that the leader's node knows. Once a shard has
 //     committed such a refusal, none of its later leaders accepts that Token.
+//   - A Claim with IsCondition and the Token of another cluster is outdated, unless the random offsets of both collide.
 //
 // The package decides without I/O: Gate for a node, and Tracker for a client. See journal/design/token.md.
 package recoverytoken

@@ -20,6 +20,8 @@ type Gate struct {
 	topologyToken    Token
 	forcedRecoveries []uint8
 	hasTopology      bool
+	// offset is the cluster's ComputeOffset, and maxRecoveryCount bounds the sum of forcedRecoveries in any generation.
+	offset, maxRecoveryCount Token
 }
 
 // SetGeneration takes the generation of the node's durable identity.
@@ -32,14 +34,21 @@ func (g *Gate) SetGeneration(generation base.Generation, now env.Instant) {
 // SetTopology takes each topology of the node.
 func (g *Gate) SetTopology(cluster *topology.Topology) {
 	g.topologyToken, g.forcedRecoveries, g.hasTopology = ComputeToken(cluster), cluster.ForcedRecoveries, true
+	g.offset, g.maxRecoveryCount = ComputeOffset(cluster.ClusterID), Token(len(cluster.Layouts))*base.RecoveriesPerGeneration
 }
 
 // GetToken returns the Token of the node's responses, or zero.
 func (g *Gate) GetToken() Token {
 	if g.topologyToken != 0 && g.topologyToken.GetGeneration() != g.generation {
-		return MakeFirstToken(g.generation)
+		return MakeFirstToken(g.generation) + g.offset
 	}
 	return g.topologyToken
+}
+
+// isOfOtherCluster reports whether no sequence of recoveries can give this cluster token.
+func (g *Gate) isOfOtherCluster(token Token) bool {
+	remainder := token % tokensPerGeneration
+	return g.offset != 0 && (remainder < g.offset || remainder > g.offset+g.maxRecoveryCount)
 }
 
 // countsRecovery reports whether GetToken includes the recovery that gave shard its recoveryNumber.
@@ -108,7 +117,7 @@ func (g *Gate) CheckCondition(token Token, shard base.ShardID, evidence LogEvide
 	switch current := g.GetToken(); {
 	case current == 0 && g.hasTopology:
 		return VerdictUnsupported
-	case token < current:
+	case token < current || g.isOfOtherCluster(token):
 		return VerdictOutdated
 	case token > current || evidence.Token > current || !g.countsRecovery(shard, evidence.RecoveryNumber):
 		return VerdictUnknown

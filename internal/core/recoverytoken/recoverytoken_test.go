@@ -78,6 +78,26 @@ func TestConditionNeedsEveryKnownRecovery(t *testing.T) {
 	require.Equal(t, VerdictUnknown, new(Gate).CheckCondition(currentToken, 0, LogEvidence{}))
 }
 
+func TestTokenOfAnotherClusterIsOutdated(t *testing.T) {
+	makeTopology := func(id base.ClusterID, generation base.Generation) *topology.Topology {
+		return &topology.Topology{ClusterID: id, Generation: generation, ClusterVersion: version.V6, Layouts: make([]topology.Layout, 4)}
+	}
+	require.Equal(t, First, ComputeToken(makeTopology(7, 1)), "an upgrade has changed the token")
+	var gate Gate
+	gate.SetGeneration(1, now)
+	gate.SetTopology(makeTopology(1000, 1))
+	token := gate.GetToken()
+	require.Equal(t, VerdictCurrent, gate.CheckCondition(token, 0, LogEvidence{}))
+	for _, generation := range []base.Generation{1, 2} {
+		for _, id := range []base.ClusterID{7, 998, 2000} {
+			require.Equal(t, VerdictOutdated, gate.CheckCondition(ComputeToken(makeTopology(id, generation)), 0, LogEvidence{}), "id=%d", id)
+		}
+		require.Equal(t, VerdictUnknown, gate.CheckCondition(ComputeToken(makeTopology(1000, generation))+4*15, 0, LogEvidence{}))
+	}
+	gate.SetGeneration(2, now)
+	require.Equal(t, ComputeToken(makeTopology(1000, 2)), gate.GetToken())
+}
+
 func TestClaimOmitsTokenFromAfterStartOfWrite(t *testing.T) {
 	var tracker Tracker
 	tracker.ObserveToken(currentToken, func() time.Duration { return time.Second })

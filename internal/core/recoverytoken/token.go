@@ -10,29 +10,43 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 )
 
-// Token is the generation times tokensPerGeneration, plus the forced recoveries and imports of all shards in that
-// generation. Zero means none.
+// Token is the generation times tokensPerGeneration, plus the cluster's ComputeOffset, plus the forced recoveries and imports of
+// all shards in that generation. Zero means none.
 type Token uint64
 
-// tokensPerGeneration exceeds the maximum shard count times base.RecoveriesPerGeneration.
-const tokensPerGeneration = 100_000_000
+const (
+	// minOffset exceeds the maximum shard count times base.RecoveriesPerGeneration.
+	minOffset   = 2_000_000
+	offsetCount = 64_000_000
+	// tokensPerGeneration exceeds the highest offset by more than minOffset.
+	tokensPerGeneration = 100_000_000
+)
 
 const (
-	// First is the Token of a new cluster.
+	// First is the lowest Token of any cluster.
 	First Token = tokensPerGeneration
 	// Max is the highest valid Token. A JSON number represents it exactly.
 	Max Token = 1<<53 - 1
 )
 
-// MakeFirstToken returns the Token with which generation starts.
+// MakeFirstToken returns the lowest Token of generation in any cluster.
 func MakeFirstToken(generation base.Generation) Token { return Token(generation) * tokensPerGeneration }
+
+// ComputeOffset distinguishes the Tokens of cluster from those of one that it has replaced. It is zero for a cluster that was
+// created below version.V6, whose Tokens must outlast the upgrade.
+func ComputeOffset(cluster base.ClusterID) Token {
+	if cluster == 0 || cluster%2 == 1 {
+		return 0
+	}
+	return minOffset + Token(cluster/2%offsetCount)
+}
 
 // ComputeToken returns the Token of a topology from the controllers, or zero below version.V5.
 func ComputeToken(cluster *topology.Topology) Token {
 	if cluster.ClusterVersion < version.V5 {
 		return 0
 	}
-	token := MakeFirstToken(cluster.Generation)
+	token := MakeFirstToken(cluster.Generation) + ComputeOffset(cluster.ClusterID)
 	for _, count := range cluster.ForcedRecoveries {
 		token += Token(count)
 	}

@@ -67,10 +67,10 @@ func (c checker) makeTransfer(id string, amount int64) *client.Transaction {
 func checkTransfer(c checker) {
 	c.writeKey(client.NewPut(c.makeKey("{payer}"), []byte("100")))
 	transfer := c.makeTransfer("1", 30)
-	transfer.IfRecoveryToken, transfer.RequireBothSites = firstRecoveryToken, true
+	transfer.IfRecoveryToken, transfer.RequireBothSites = c.fetchFirstToken(), true
 	result := c.commitTimed(transfer)
 	require.Equal(c.t, client.WriteResult{
-		StateID: 1, Mode: client.ModeSync, BothSites: true, Shard: computeShard(transfer.Writes[0].Key), Parts: result.Parts, RecoveryToken: firstRecoveryToken,
+		StateID: 1, Mode: client.ModeSync, BothSites: true, Shard: computeShard(transfer.Writes[0].Key), Parts: result.Parts, RecoveryToken: c.fetchFirstToken(),
 	}, result)
 	c.requireTexts(map[string]string{"{payer}": "70", "{payee}": "30", "record/1": "1"})
 	shards := map[uint32]bool{}
@@ -111,7 +111,7 @@ func checkMultiTagRejections(c checker) {
 	require.Equal(c.t, []uint64{1, version}, []uint64{uint64(failure.FailedCondition), failure.CurrentVersion})
 
 	outdated := c.makeTransfer("outdated", 1)
-	outdated.IfRecoveryToken = firstRecoveryToken - 1
+	outdated.IfRecoveryToken = c.fetchFirstToken() - 1
 	requireFailure(client.CodeRecoveryTokenChanged, outdated)
 
 	expiring := c.makeTransfer("expiring", 1)

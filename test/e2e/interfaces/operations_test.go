@@ -101,7 +101,7 @@ func checkSingleKey(c checker) {
 			result := c.writeKey(client.NewPut(key, value, client.RequireBothSites()))
 			expected := client.WriteResult{
 				StateID: 1, Mode: client.ModeSync, BothSites: true, Shard: uint32(topology.ComputeShard(key, 64)), Version: result.Version,
-				RecoveryToken: firstRecoveryToken,
+				RecoveryToken: c.fetchFirstToken(),
 			}
 			require.Equal(c.t, expected, result)
 			require.Greater(c.t, result.Version, previousVersion)
@@ -182,7 +182,7 @@ func checkBatch(c checker) {
 		codes = append(codes, client.GetCode(result.Err))
 	}
 	require.Equal(c.t, []client.Code{"", client.CodeNotFound, client.CodeConditionFailed, client.CodeLimitExceeded, "", "", ""}, codes)
-	require.Equal(c.t, client.Item{Key: existing, Value: []byte("1"), Version: version, RecoveryToken: firstRecoveryToken}, results[0].Item)
+	require.Equal(c.t, client.Item{Key: existing, Value: []byte("1"), Version: version, RecoveryToken: c.fetchFirstToken()}, results[0].Item)
 	c.requireAbsent(deleted)
 	c.requireValue(c.makeKey("new"), []byte("2"), results[5].Write.Version)
 	c.requireValue(c.makeKey("{t}b"), nil, results[6].Write.Version)
@@ -300,7 +300,7 @@ func checkWritesWithoutSecondary(c checker) {
 	c.requireRefusal(client.CodeSecondaryUnavailable, err)
 	c.requireAbsent(key)
 	result := c.writeKey(client.NewPut(key, []byte("1")))
-	expected := client.WriteResult{StateID: 2, Mode: client.ModeAsync, Shard: result.Shard, Version: result.Version, RecoveryToken: firstRecoveryToken}
+	expected := client.WriteResult{StateID: 2, Mode: client.ModeAsync, Shard: result.Shard, Version: result.Version, RecoveryToken: c.fetchFirstToken()}
 	require.Equal(c.t, expected, result)
 	c.requireValue(key, []byte("1"), result.Version)
 }

@@ -6,21 +6,29 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/client"
+	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/devtest"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/dev/link"
 	"github.com/puvela/twinkv/test/e2e"
 )
 
-// firstRecoveryToken is that of a new cluster.
-const firstRecoveryToken = 100_000_000
+// tokensPerGeneration is also the lowest recovery token.
+const tokensPerGeneration = 100_000_000
+
+// fetchFirstToken returns the recovery token of a cluster that has had no promotion.
+func (c checker) fetchFirstToken() uint64 {
+	token := c.writeKey(client.NewPut([]byte("token/"+c.t.Name()), nil)).RecoveryToken
+	require.EqualValues(c.t, 1, token/tokensPerGeneration)
+	return token
+}
 
 func newInsert(key string, recoveryToken uint64) *client.Transaction {
 	return client.NewPut([]byte(key), []byte("1"), client.IfAbsent(), client.WithRequestID([]byte(key)), client.IfRecoveryToken(recoveryToken))
@@ -64,7 +72,8 @@ func TestRecoveryTokenAcrossPromotion(t *testing.T) {
 	drivers := append(connectDrivers(f, "west-1"),
 		namedDriver{newGRPCDriver(t, proxy.GRPCAddress), "grpc-proxy"}, namedDriver{httpDriver{"http://" + proxy.HTTPAddress}, "http-proxy"})
 	token := drivers[0].driver.(goDriver).GetRecoveryToken()
-	require.EqualValues(t, firstRecoveryToken, token)
+	clusterID := base.ClusterID(drivers[0].driver.(goDriver).GetClusterID())
+	require.EqualValues(t, tokensPerGeneration+recoverytoken.ComputeOffset(clusterID), token)
 	for _, d := range drivers {
 		key := "kept-" + d.name
 		absent := requireError(t, getError(d.Get(f.Context, []byte(key))), client.CodeNotFound)
@@ -112,14 +121,19 @@ func TestRecoveryTokenAcrossPromotion(t *testing.T) {
 	}
 }
 
-// Every cluster starts at firstRecoveryToken.
-func TestKnownIssueRecoveryTokenOfAnotherClusterIsAccepted(t *testing.T) {
+func TestRecoveryTokenOfAnotherClusterIsOutdated(t *testing.T) {
 	t.Parallel()
 	replaced, f := e2e.Start(t, devcluster.Options{ShardCount: 1}), e2e.Start(t, devcluster.Options{ShardCount: 1})
 	payment, err := connectDrivers(replaced, "east-1")[0].WriteKey(replaced.Context, newInsert("payment", 0))
 	require.NoError(t, err)
-	_, err = connectDrivers(f, "east-1")[0].WriteKey(f.Context, newInsert("receipt", payment.RecoveryToken))
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, client.CodeRecoveryTokenChanged, client.GetCode(err)) })
+	for _, d := range connectDrivers(f, "east-1") {
+		// The second token is that of cluster version 5, and the third follows a promotion.
+		for index, token := range []uint64{payment.RecoveryToken, tokensPerGeneration, payment.RecoveryToken + tokensPerGeneration} {
+			key := d.name + strconv.Itoa(index)
+			requireError(t, getError(d.WriteKey(f.Context, newInsert(key, token))), client.CodeRecoveryTokenChanged)
+			require.NoError(t, getError(d.WriteKey(f.Context, newInsert(key, checker{d, t}.fetchFirstToken()))))
+		}
+	}
 }
 
 func TestFeedForAnotherClusterIsRefused(t *testing.T) {
@@ -134,11 +148,12 @@ func TestInvalidRecoveryTokenIsRefused(t *testing.T) {
 	t.Parallel()
 	f := e2e.Start(t, devcluster.Options{ShardCount: 1})
 	d := httpDriver{"http://" + f.FindServer("east-1").HTTPAddress}
+	futureToken := strconv.FormatUint(checker{d, t}.fetchFirstToken()+8*tokensPerGeneration, 10)
 	for _, test := range []struct{ method, path, token, body, expected string }{
 		{http.MethodPut, "/v1/kv/key", "null", "", "expected the recovery_token of a response"},
 		{http.MethodPut, "/v1/kv/key", "0", "", "expected the recovery_token of a response"},
 		{http.MethodPut, "/v1/kv/key", "", "", "expected one non-empty value"},
-		{http.MethodPut, "/v1/kv/key", "900000000", "", "may belong to another cluster"},
+		{http.MethodPut, "/v1/kv/key", futureToken, "", "may belong to another cluster"},
 		{http.MethodGet, "/v1/kv/key", "100000000", "", "applies only to writes"},
 		{http.MethodPost, "/v1/batch", "100000000", "{}", "use the field of the document"},
 		{http.MethodPost, "/v1/txn", "100000000", `{"if_recovery_token":5}`, "differs from the document's"},

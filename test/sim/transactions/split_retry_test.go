@@ -41,7 +41,7 @@ func (d *disaster) requireRetryStatus(request command.Request, expected command.
 	d.t.Helper()
 	bothSites, conditional := request, request
 	bothSites.RequireBothSites = d.GetStateID().GetMode() == base.ModeSync
-	conditional.Claim = recoverytoken.Claim{Token: recoverytoken.First, IsCondition: true}
+	conditional.Claim = recoverytoken.Claim{Token: recoverytoken.First + recoverytoken.ComputeOffset(d.GetTopology().ClusterID), IsCondition: true}
 	for index, retry := range []command.Request{request, bothSites, conditional} {
 		require.Equal(d.t, expected, d.retryRequest(retry).Result.Status, "retry index=%d", index)
 	}

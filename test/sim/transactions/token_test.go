@@ -19,7 +19,7 @@ import (
 // makeConditionalTransfer moves 30 from home to other, if no recovery has occurred.
 func (f *fixture) makeConditionalTransfer() command.Request {
 	request := f.makeRequest(command.Command{Writes: []command.Write{f.makeAddition(f.home, -30), f.makeAddition(f.other, 30)}})
-	request.Claim = recoverytoken.Claim{Token: recoverytoken.First, IsCondition: true}
+	request.Claim = recoverytoken.Claim{Token: recoverytoken.First + recoverytoken.ComputeOffset(f.GetTopology().ClusterID), IsCondition: true}
 	return request
 }
 
