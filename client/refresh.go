@@ -288,7 +288,7 @@ func (r *refresher) adoptShardMap(message *twinkvv1.ShardMap) (err error) {
 			}
 		}
 	}
-	r.router.ObserveRecoveryToken(recoverytoken.Token(message.RecoveryToken))
+	r.router.ObserveRecoveryToken(known.ClusterID, recoverytoken.Token(message.RecoveryToken))
 	r.router.SetTopology(known, time.Duration(message.MaxWriteStallMs)*time.Millisecond)
 	if len(message.Layouts) > 0 && r.router.GetTopology() == known {
 		r.removedNames.Store(new(message.RemovedNodeNames))

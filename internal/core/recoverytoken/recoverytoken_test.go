@@ -87,6 +87,7 @@ func TestTokenOfAnotherClusterIsOutdated(t *testing.T) {
 	gate.SetGeneration(1, now)
 	gate.SetTopology(makeTopology(1000, 1))
 	token := gate.GetToken()
+	require.Equal(t, []Token{First, token + 1}, []Token{token.MakeClaimToken(1000), (token + 1).MakeClaimToken(1000)})
 	require.Equal(t, VerdictCurrent, gate.CheckCondition(token, 0, LogEvidence{}))
 	for _, generation := range []base.Generation{1, 2} {
 		for _, id := range []base.ClusterID{7, 998, 2000} {

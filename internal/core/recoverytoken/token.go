@@ -65,6 +65,15 @@ func ParseToken(text string) (Token, error) {
 // GetGeneration returns the generation in which t was issued.
 func (t Token) GetGeneration() base.Generation { return base.Generation(t / tokensPerGeneration) }
 
+// MakeClaimToken returns the Token for a Claim without IsCondition. It omits the offset of cluster if t counts no forced recovery,
+// because such a Claim is decided by its generation, and then needs no bytes in a request.
+func (t Token) MakeClaimToken(cluster base.ClusterID) Token {
+	if first := MakeFirstToken(t.GetGeneration()); t == first+ComputeOffset(cluster) {
+		return first
+	}
+	return t
+}
+
 // RecoveryID distinguishes the forced recoveries of one shard within a generation. Zero means none.
 type RecoveryID uint8
 

@@ -101,10 +101,10 @@ func (r *Router) GetRecoveryToken() recoverytoken.Token {
 // TakeResponseFlag reports whether a response with the version of its node's topology has arrived since the previous call.
 func (r *Router) TakeResponseFlag() bool { return r.hasResponse.Swap(false) }
 
-// ObserveRecoveryToken takes a token that the cluster has issued, or zero.
-func (r *Router) ObserveRecoveryToken(token recoverytoken.Token) {
+// ObserveRecoveryToken takes a token that cluster has issued, or zero.
+func (r *Router) ObserveRecoveryToken(cluster base.ClusterID, token recoverytoken.Token) {
 	if token > r.GetRecoveryToken() {
-		r.claims.ObserveToken(token, r.getTime)
+		r.claims.ObserveToken(token.MakeClaimToken(cluster), r.getTime)
 		raiseValue(&r.recoveryToken, uint64(token))
 	}
 }
@@ -312,7 +312,9 @@ func (r *Router) observeResponse(source base.NodeID, response *command.Response)
 	}
 	r.observeStateID(source, response)
 	r.raiseGeneration(response.Generation)
-	r.ObserveRecoveryToken(response.RecoveryToken)
+	if current := r.GetTopology(); current != nil {
+		r.ObserveRecoveryToken(current.ClusterID, response.RecoveryToken)
+	}
 	if IsNewer(response.Generation, response.TopologyVersion, r.GetTopology()) {
 		r.options.RequestRefresh(source)
 	}

@@ -80,7 +80,7 @@ func (r *Router) replaceTable(next *topology.Topology, maxWriteStall time.Durati
 		table.targets[shard].Store(target)
 	}
 	r.raiseGeneration(next.Generation)
-	r.ObserveRecoveryToken(recoverytoken.ComputeToken(next))
+	r.ObserveRecoveryToken(next.ClusterID, recoverytoken.ComputeToken(next))
 	r.table.Store(table)
 	r.repeatReport(known, next)
 	return slices.DeleteFunc(slices.Clone(previous.peers), func(member *peer) bool {
