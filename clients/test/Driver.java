@@ -6,7 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH PAUSE_SECONDS IS_SUSPENSION */
+/** Commits one transaction repeatedly, and prints each result. Usage: Driver URL RETRY_TIMEOUT REQUIRED_TOKEN COMMIT_COUNT IS_BATCH PAUSE_SECONDS IS_SUSPENSION REQUEST_ID */
 public final class Driver {
   private static void commitInBatch(Client client, Transaction transaction) {
     TwinkvException error = client.runBatch(List.of(new Transaction("first").delete(new byte[] {2}), transaction), Client.ReadOptions.DEFAULT).get(1).error();
@@ -25,7 +25,8 @@ public final class Driver {
   public static void main(String[] arguments) throws ReflectiveOperationException {
     Client client = new Client(List.of(URI.create(arguments[0])),
         new Client.Options(null, Duration.ofSeconds(Long.parseLong(arguments[1])), Duration.ofMinutes(1), details -> {}));
-    Transaction transaction = new Transaction().requireRecoveryToken(Long.parseLong(arguments[2])).add(new byte[] {1}, 1);
+    Transaction transaction = arguments[7].isEmpty() ? new Transaction() : new Transaction(arguments[7]);
+    transaction.requireRecoveryToken(Long.parseLong(arguments[2])).add(new byte[] {1}, 1);
     for (int index = 0; index < Integer.parseInt(arguments[3]); index++) {
       try {
         if (Boolean.parseBoolean(arguments[4])) {
@@ -34,8 +35,10 @@ public final class Driver {
           client.commit(transaction);
         }
         System.out.println("ok");
+      } catch (TwinkvException.OutcomeUnknown error) {
+        System.out.println(error.getDetails().has("call_not_applied") ? "call-not-applied" : "unknown");
       } catch (TwinkvException error) {
-        System.out.println(error instanceof TwinkvException.Rejected ? "rejected" : error instanceof TwinkvException.OutcomeUnknown ? "unknown" : "not-applied");
+        System.out.println(error instanceof TwinkvException.Rejected ? "rejected" : "not-applied");
       }
       simulatePause(transaction, Duration.ofSeconds(Long.parseLong(arguments[5])), Boolean.parseBoolean(arguments[6]));
     }

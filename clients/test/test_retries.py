@@ -1,5 +1,6 @@
-"""Runs both clients against a server with the responses of cases.json: "drop", or STATUS [CODE OUTCOME RECOVERY_TOKEN]."""
+"""Runs both clients against a server with the responses of cases.json: "drop", or STATUS [CODE OUTCOME RECOVERY_TOKEN [FLAG]]."""
 
+import copy
 import itertools
 import json
 import subprocess
@@ -36,8 +37,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         match self.server.responses.pop(0).split():
             case ["200"]:
                 status, name, document = 200, "write", ACKNOWLEDGMENT
-            case [status, code, outcome, token]:
-                name, document = "error", {"code": code, "outcome": outcome, "recovery_token": int(token)}
+            case [status, code, outcome, token, *flags]:
+                name, document = "error", {"code": code, "outcome": outcome, "recovery_token": int(token)} | dict.fromkeys(flags, True)
             case [status]:
                 return None if status == "drop" else self.send_document(int(status), {})
         if "operations" in request:
@@ -61,8 +62,8 @@ class FirstKeyHandler(ScriptedHandler):
         return self.wfile.write(json.dumps({"code": code, "outcome": "not-applied"}).encode())
 
 
-def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds, is_suspension):
-    transaction, clock_name = Transaction(if_recovery_token=required_token).add(b"\x01", 1), "time" if is_suspension else "monotonic"
+def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds, is_suspension, request_id):
+    transaction, clock_name = Transaction(request_id, if_recovery_token=required_token).add(b"\x01", 1), "time" if is_suspension else "monotonic"
     with Client([url], retry_timeout=retry_timeout) as client, mock.patch("twinkv_client.time", wraps=time) as clock:
         for index in range(commit_count):
             setattr(clock, clock_name, lambda offset=index * pause_seconds: getattr(time, clock_name)() + offset)
@@ -72,8 +73,10 @@ def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch,
                 elif isinstance(result := client.run_batch([Transaction("first").delete(b"\x02"), transaction])[1], TwinkvError):
                     raise result
                 yield "ok"
+            except OutcomeUnknownError as error:
+                yield "call-not-applied" if "call_not_applied" in error.details else "unknown"
             except TwinkvError as error:
-                yield {RejectedError: "rejected", OutcomeUnknownError: "unknown", TwinkvError: "not-applied"}[type(error)]
+                yield {RejectedError: "rejected", TwinkvError: "not-applied"}[type(error)]
 
 
 def commit_in_java(*arguments):
@@ -88,8 +91,8 @@ class RetryTest(unittest.TestCase):
                     server.requests, server.responses, server.other_count = [], list(case["responses"]), 0
                     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
                     url = f"http://127.0.0.1:{server.server_port}"
-                    pause = case.get("pause_seconds", 0), case.get("is_suspension", False)
-                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch, *pause))
+                    options = case.get("pause_seconds", 0), case.get("is_suspension", False), case.get("request_id", "")
+                    results = list(commit(url, case["retry_timeout"], case.get("required_token", 0), len(case["results"]), is_batch, *options))
                     server.shutdown()
                     self.assertEqual(case["results"], results)
                     self.assertEqual(case["tokens"], [request["if_recovery_token"] for request in server.requests])
@@ -101,10 +104,22 @@ class RetryTest(unittest.TestCase):
             with self.subTest(commit.__name__, get_failure=get_failure), ThreadingHTTPServer(("127.0.0.1", 0), FirstKeyHandler) as server:
                 server.requests, server.responses, server.other_count, server.get_failure = [], ["200"], 0, get_failure
                 threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True, 0, False))
+                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, True, 0, False, ""))
                 server.shutdown()
                 self.assertEqual(["ok"], results)
                 self.assertEqual([7], [request["if_recovery_token"] for request in server.requests])
+
+    def test_rejection_of_copied_transaction_is_not_final(self):
+        """The other object may have sent the generated request ID."""
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, Client([f"http://127.0.0.1:{server.server_port}"]) as client:
+            server.requests, server.responses = [], ["412 condition_failed outcome-unknown 7 call_not_applied"] * 3
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            original, inherited = Transaction().add(b"\x01", 1), Transaction().add(b"\x01", 1)
+            for transaction in copy.deepcopy(original), original:
+                self.assertRaises(OutcomeUnknownError, client.commit, transaction)
+            with mock.patch("os.getpid", return_value=0):  # As after a fork.
+                self.assertRaises(OutcomeUnknownError, client.commit, inherited)
+            server.shutdown()
 
     def test_wait_for_connection_cannot_outlast_window(self):
         with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:

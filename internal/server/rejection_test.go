@@ -93,7 +93,7 @@ func TestKnownIssueGoRetryOfTokenlessCallIsFinalOutsideSync(t *testing.T) {
 }
 
 // The first call with a generated request ID gets call_not_applied, so its rejection is final.
-func TestKnownIssuePythonClientIgnoresCallNotApplied(t *testing.T) {
+func TestPythonClientAcceptsCallNotApplied(t *testing.T) {
 	t.Parallel()
 	const script = `
 import sys
@@ -109,5 +109,5 @@ except TwinkvError as error:
 	output, err := python.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "code=condition_failed")
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, string(output), "RejectedError") })
+	require.Contains(t, string(output), "RejectedError")
 }

@@ -20,7 +20,7 @@ The exemption is gone. A learner confirms up to 40 ms after the voter, so for th
 
 **Moves.** A model-run independent test then found those 20 minutes without any fault: in 6 to 16 of 256 shards after concurrent drains in both sites, and in 32 after an added node had died.
 A new leader removed a reachable learner before its acknowledgment, and a learner that the term had added counted as unconfirmed. Such a removal now waits for up to 10 s from the election, and a member added in the term needs no confirmation to be removed.
-`TestRejectionIsFinalAfterDrainOfLearnerDuringElection` and `TestRejectionIsFinalAfterRemovalOfLearnerOfSameTerm` fail without that. The Python and Java clients still ignore `call_not_applied`: `TestKnownIssuePythonClientIgnoresCallNotApplied`.
+`TestRejectionIsFinalAfterDrainOfLearnerDuringElection` and `TestRejectionIsFinalAfterRemovalOfLearnerOfSameTerm` fail without that. The Python and Java clients then [ignored `call_not_applied`](http-clients-ignore-call-not-applied.md).
 
 **Test.** `TestRejectionIsNotFinalAfterRemovalOfUnconfirmedLearner`, `TestRejectionInSyncIsNotFinalWithoutLearner`, `TestRejectionInSyncIsFinalRightAfterElection` and `TestRejectionsAreFinalOnceRemovalOfUnconfirmedLearnerHasExpired`.
 

@@ -61,7 +61,10 @@ class RejectedError(TwinkvError):
 
 
 class OutcomeUnknownError(TwinkvError):
-    """The write may have been applied. Commit the same Transaction again, within 10 minutes of its first attempt."""
+    """The write may have been applied. Commit the same Transaction again, within 10 minutes of its first attempt.
+
+    If details has call_not_applied, the Transaction was rejected, and only an earlier use of its request ID can be applied.
+    """
 
 
 class _FailedAttempt(Exception):
@@ -213,6 +216,12 @@ class Transaction:
         self._window_start = self._window_start_time = 0.0
         self._cluster_id = ""  # The cluster that has issued the recovery token.
         self._window_cluster_id = ""  # Its value at _window_start.
+        # The process in which only this object can have sent the request ID, or None.
+        self._owner_process_id = None if request_id else os.getpid()
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._owner_process_id = None  # A copy sends the same request ID.
+        return vars(self)
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -272,18 +281,23 @@ class Transaction:
         is_rejection, is_unknown = details["code"] in _REJECTION_CODES, details["outcome"] != "not-applied"
         if details["code"] == "recovery_token_changed" and self._had_unknown_attempt and cluster_id not in ("", self._window_cluster_id):
             return False  # A server of an earlier release has had an attempt, and may have belonged to another cluster.
+        # No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
+        is_decided = not is_unknown or (bool(details.get("call_not_applied")) and not self._had_unknown_attempt)
+        is_unknown = not is_decided or (is_unknown and self._owner_process_id != os.getpid())
         # Only a final rejection also covers the earlier attempts.
         self._has_unknown_attempt = is_unknown or (self._had_unknown_attempt and not is_rejection)
         if details["code"] == "recovery_token_changed" and not self._requires_token:
             self._document["if_recovery_token"] = details["recovery_token"]
             return True
-        if is_rejection and not is_unknown:
+        if is_rejection and is_decided:
             self._requires_token = True  # A repetition after a recovery must not revive it.
-        return is_rejection and is_unknown
+        return is_rejection and not is_decided
 
 
 def _make_error(details: dict[str, Any], transaction: Transaction | None) -> TwinkvError:
     if transaction is not None and transaction._has_unknown_attempt:
+        if transaction._had_unknown_attempt:  # The flag covers only the last attempt.
+            details = {name: value for name, value in details.items() if name != "call_not_applied"}
         return OutcomeUnknownError(details | {"outcome": "outcome-unknown", "request_id": transaction.request_id})
     # A transaction that has taken a new recovery token has no result yet.
     is_rejected = details["code"] in _REJECTION_CODES and transaction is not None and transaction._requires_token

@@ -463,6 +463,9 @@ public final class Client {
   private static TwinkvException makeException(JsonObject details, Transaction transaction) {
     if (transaction != null && transaction.hasUnknownAttempt) {
       details.add("request_id", transaction.document.get("request_id"));
+      if (transaction.hadUnknownAttempt) {
+        details.remove("call_not_applied"); // It covers only the last attempt.
+      }
       return new TwinkvException.OutcomeUnknown(details);
     }
     // A transaction that has taken a new recovery token has no result yet.

@@ -17,7 +17,9 @@ public final class Transaction implements Operation {
   long recoveryToken;
   boolean requiresToken;
   boolean hasUnknownAttempt;
-  private boolean hadUnknownAttempt;
+  boolean hadUnknownAttempt;
+  /** Only this object can have sent a generated request ID. */
+  private boolean hasGeneratedId;
   /** The cluster that has issued recoveryToken. */
   String clusterId = "";
   /** The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended. */
@@ -28,6 +30,7 @@ public final class Transaction implements Operation {
 
   public Transaction() {
     this(UUID.randomUUID().toString());
+    hasGeneratedId = true;
   }
 
   public Transaction(String requestId) {
@@ -155,13 +158,16 @@ public final class Transaction implements Operation {
     if (code.equals("recovery_token_changed") && hadUnknownAttempt && !responseClusterId.isEmpty() && !responseClusterId.equals(windowClusterId)) {
       return false; // A server of an earlier release has had an attempt, and may have belonged to another cluster.
     }
+    // No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
+    boolean isDecided = !isUnknown || details.has("call_not_applied") && details.get("call_not_applied").getAsBoolean() && !hadUnknownAttempt;
+    isUnknown = !isDecided || isUnknown && !hasGeneratedId;
     // Only a final rejection also covers the earlier attempts.
     hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
     if (code.equals("recovery_token_changed") && !requiresToken) {
       recoveryToken = details.get("recovery_token").getAsLong();
       return true;
     }
-    requiresToken |= isRejection && !isUnknown; // A repetition after a recovery must not revive it.
-    return isRejection && isUnknown;
+    requiresToken |= isRejection && isDecided; // A repetition after a recovery must not revive it.
+    return isRejection && !isDecided;
   }
 }

@@ -31,7 +31,10 @@ public class TwinkvException extends RuntimeException {
     }
   }
 
-  /** The write may have been applied. Commit the same Transaction again, within 10 minutes of its first attempt. */
+  /**
+   * The write may have been applied. Commit the same Transaction again, within 10 minutes of its first attempt.
+   * If the details have call_not_applied, the Transaction was rejected, and only an earlier use of its request ID can be applied.
+   */
   public static final class OutcomeUnknown extends TwinkvException {
     private static final long serialVersionUID = 1;
 
