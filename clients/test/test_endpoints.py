@@ -19,6 +19,8 @@ CERTIFICATE_UNITS = {
     "ledger": "/OU=write", "node": "/OU=node", "arbiter": "/OU=arbiter", "revoked": "/OU=node", "chained": "/OU=node",
     "prefixed": "/OU=operator+OU=prefix:a", "balancer": "", "department": "/OU=Networking",
 }
+CERTIFICATE_REQUEST = "req -config ca.conf -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+AUTHORITY_EXTENSIONS = "-addext basicConstraints=critical,CA:TRUE -addext keyUsage=keyCertSign,cRLSign"
 AUTHORITY_CONFIG = """
 [ca]
 default_ca = authority
@@ -166,8 +168,7 @@ class TrustTest(MockTest):
     def setUp(self):
         """Creates another authority with an intermediate."""
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        request = "req -config ca.conf -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
-        extensions = "-addext basicConstraints=critical,CA:TRUE -addext keyUsage=keyCertSign,cRLSign"
+        request, extensions = CERTIFICATE_REQUEST, AUTHORITY_EXTENSIONS
         (self.directory / "ca.conf").write_text(AUTHORITY_CONFIG)
         self.run_openssl(f"{request} -subj /CN=root -keyout root.key -out root.crt {extensions}")
         self.run_openssl(f"{request} -subj /CN=intermediate -keyout intermediate.key -out intermediate.crt -CA root.crt -CAkey root.key {extensions}")
@@ -179,16 +180,23 @@ class TrustTest(MockTest):
         self.run_openssl("pkcs12 -export -in ledger.crt -inkey ledger.key -passout pass:ledger -out ledger.p12")
         self.write_authority_file({"root": ["revoked"]})
 
-    def write_authority_file(self, revoked_names_by_issuer):
-        """Writes ca.crt, with one revocation list for each issuer."""
+    def create_subordinate_chain(self):
+        """Creates deep.crt, whose issuer is an authority below the intermediate."""
+        self.run_openssl(f"{CERTIFICATE_REQUEST} -subj /CN=subordinate -keyout subordinate.key -out subordinate.crt -CA intermediate.crt -CAkey intermediate.key {AUTHORITY_EXTENSIONS}")
+        self.run_openssl(f"{CERTIFICATE_REQUEST} -subj /O=test/OU=node/CN=deep -keyout deep.key -out deep.crt -CA subordinate.crt -CAkey subordinate.key -addext subjectAltName=IP:127.0.0.1")
+        with open(self.directory / "deep.crt", "a") as file:
+            file.writelines((self.directory / name).read_text() for name in ("subordinate.crt", "intermediate.crt"))
+
+    def write_authority_file(self, *versions):
+        """Writes ca.crt. Each of versions has the revoked names by issuer, and adds a later revocation list for each issuer."""
         content = (self.directory / "root.crt").read_text()
-        for issuer, names in revoked_names_by_issuer.items():
+        for index, issuer, names in [(index, *entry) for index, version in enumerate(versions) for entry in version.items()]:
             (self.directory / "index.txt").write_text("")
-            (self.directory / "crlnumber").write_text("01")
+            (self.directory / "crlnumber").write_text(f"0{index + 1}")
             command = f"ca -config ca.conf -cert {issuer}.crt -keyfile {issuer}.key"
             for name in names:
                 self.run_openssl(f"{command} -revoke {name}.crt")
-            content += self.run_openssl(f"{command} -gencrl")
+            content += self.run_openssl(f"{command} -gencrl -crl_lastupdate 2020010100000{index}Z")
         (self.directory / "ca.crt").write_text(content)
 
     def test_untrusted_server_gets_no_request(self):
@@ -212,6 +220,27 @@ class TrustTest(MockTest):
             for language in LANGUAGES:
                 with self.subTest(language, lists=lists), start_driver(language, [server.url], str(self.directory)) as run_command:
                     self.assertEqual("connection_failed not-applied" if any(lists.values()) else "ok applied", run_command("add")[0])
+
+    def test_later_revocation_list_can_be_appended(self):
+        server = self.start_server(self.directory / "chained")
+        for later_lists in [{"intermediate": []}, {"intermediate": ["chained"]}, {"root": ["intermediate"], "intermediate": []}]:
+            self.write_authority_file({"intermediate": []}, later_lists)
+            for language in LANGUAGES:
+                with self.subTest(language, lists=later_lists), start_driver(language, [server.url], str(self.directory)) as run_command:
+                    self.assertEqual(("connection_failed not-applied" if any(later_lists.values()) else "ok applied", 0), run_command("add"))
+
+    def test_missing_list_hides_no_revoked_intermediate(self):
+        """The subordinate has no list in the first chain that the second server presents."""
+        self.create_subordinate_chain()
+        deep, alternating = self.start_server(self.directory / "deep"), self.start_server(self.directory / "deep")
+        chained_context = self.start_server(self.directory / "chained").socket.context
+        contexts = itertools.cycle([alternating.socket.context, chained_context])
+        alternating.socket.context.sni_callback = lambda connection, *_: setattr(connection, "context", next(contexts))
+        for language, (server, issuer) in itertools.product(LANGUAGES, [(deep, "subordinate"), (alternating, "intermediate")]):
+            self.write_authority_file({"root": ["intermediate"], issuer: []})
+            with self.subTest(language, issuer=issuer), start_driver(language, [server.url], str(self.directory)) as run_command:
+                self.assertEqual("connection_failed not-applied", run_command("add")[0])
+                self.assertEqual((0, []), (server.request_count, server.tokens))
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Runs both clients against a server with the responses of cases.json: "drop", or STATUS [CODE OUTCOME RECOVERY_TOKEN [FLAG]]."""
 
 import copy
+import http.client
 import itertools
 import json
 import subprocess
@@ -131,6 +132,20 @@ class RetryTest(unittest.TestCase):
             clock.monotonic = lambda: 400 * connection_limit.acquire.call_count
             with self.assertRaises(OutcomeUnknownError) as raised:
                 client.commit(Transaction(if_recovery_token=7).add(b"\x01", 1))
+            server.shutdown()
+            self.assertEqual(("retry_expired", 1), (raised.exception.code, len(server.requests)))
+
+    def test_suspension_during_handshake_ends_window(self):
+        connect, connections = http.client.HTTPConnection.connect, []
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:
+            server.requests, server.responses = [], ["drop", "200"]
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            client = Client([f"http://127.0.0.1:{server.server_port}"])
+            client.get("key")
+            clock.time = lambda: 700 * (len(connections) > 1)
+            with mock.patch.object(http.client.HTTPConnection, "connect", lambda self: connections.append(connect(self))):
+                with self.assertRaises(OutcomeUnknownError) as raised:
+                    client.commit(Transaction(if_recovery_token=7).add(b"\x01", 1))
             server.shutdown()
             self.assertEqual(("retry_expired", 1), (raised.exception.code, len(server.requests)))
 

@@ -1,16 +1,13 @@
 package server_test
 
 import (
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/devtest"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -42,39 +39,4 @@ func TestPythonClientReadsRefusalOfOversizedRequest(t *testing.T) {
 	}
 	require.Equal(t, "limit_exceeded", commitValues("5"))
 	require.Equal(t, "limit_exceeded", commitValues("64")) // The body exceeds the socket buffers.
-}
-
-// The script prints the result of a write with one revocation list of the server's intermediate, and then with a newer one appended.
-// Neither list revokes a certificate.
-func TestKnownIssuePythonClientRefusesSecondRevocationList(t *testing.T) {
-	t.Parallel()
-	const script = `
-from drivers import start_driver
-from test_endpoints import TrustTest
-fixture = TrustTest()
-def print_write_result(url: str) -> None:
-    with start_driver("python", [url], str(fixture.directory)) as run_command:
-        print(run_command("add")[0])
-try:
-    fixture.setUp()
-    server = fixture.start_server(fixture.directory / "chained")
-    fixture.write_authority_file({"intermediate": []})
-    print_write_result(server.url)
-    with open(fixture.directory / "ca.crt", "a") as file:
-        file.write(fixture.run_openssl("ca -config ca.conf -cert intermediate.crt -keyfile intermediate.key -gencrl"))
-    print_write_result(server.url)
-finally:
-    fixture.doCleanups()
-`
-	devtest.FindProgram(t, "openssl")
-	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script)
-	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python:../../clients/test")
-	var stderr strings.Builder
-	python.Stderr = &stderr
-	output, err := python.Output()
-	require.NoError(t, err, stderr.String())
-	singleListResult, appendedListResult, _ := strings.Cut(strings.TrimSpace(string(output)), "\n")
-	require.Equal(t, "ok applied", singleListResult)
-	require.Contains(t, []string{"ok applied", "connection_failed not-applied"}, appendedListResult)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "ok applied", appendedListResult) })
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The window ends on either clock. Python checks it after the handshake, and Java cancels a call at its end.
 
-**Test.** "nor if the machine was suspended" in clients/test/cases.json. A slow handshake has no test.
+**Test.** In clients/test/test_retries.py: `test_cases` with the case "nor if the machine was suspended" for both clients, and `test_suspension_during_handshake_ends_window` for Python. A slow handshake of Java has no test.
 
 **Cost.** A forward step of the wall clock can cause `retry_expired`.
