@@ -111,7 +111,8 @@ type Error struct {
 	// IsRejection is set if the shard has evaluated the write and committed this result, as for a failed condition.
 	IsRejection bool
 	// IsCallNotApplied is set on a rejection with [OutcomeUnknown] if only an earlier call with the same request ID can
-	// still be applied. The rejection of the first call with an ID is then final.
+	// still be applied. The rejection of the first call with an ID is then final. Outside sync mode, each rejection of a
+	// write with a RequestID and without IfRecoveryToken has an unknown outcome.
 	IsCallNotApplied bool
 	// BothSites is set if a replica in each site holds the rejection.
 	BothSites bool

@@ -21,7 +21,8 @@ func (c *writeCall) classifyRejection(rejection *Error, outcome router.Outcome) 
 	// The coordinator of a multi-tag transaction makes attempts of its own.
 	hasEarlierAttempt := outcome.MayBeAppended || response.Result.HasAbortedAttempt
 	// A load balancer can hold an earlier gRPC or HTTP call until after a promotion, which only its token would refuse.
-	mayEarlierCallArrive := c.InputAge > 0 && !claim.IsCondition
+	// Any interface can retry such a call.
+	mayEarlierCallArrive := !claim.IsCondition
 	switch {
 	case hasEarlierAttempt && (mayPromotionDrop || response.MayBeRevived):
 		rejection.Outcome = OutcomeUnknown

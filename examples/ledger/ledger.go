@@ -56,7 +56,7 @@ func (l ledger) getBalance(ctx context.Context, account string) (int64, error) {
 func (l ledger) postPayment(ctx context.Context, p payment) error {
 	// Within one tag, conditions precede bounds. So a repeated payment fails its condition at any balance.
 	record := p.makeRecordKey()
-	_, err := l.store.Commit(ctx, &client.Transaction{
+	transaction := &client.Transaction{
 		// A rejection leaves no record. Without the ID, a delayed attempt could succeed after errInsufficientFunds.
 		RequestID:  record,
 		Conditions: []client.Condition{{Key: record}},
@@ -65,7 +65,13 @@ func (l ledger) postPayment(ctx context.Context, p payment) error {
 			{Key: makeKey(p.From, "balance"), Add: &client.Addition{Amount: -p.Cents, Min: new(int64(0))}},
 			{Key: makeKey(p.To, "balance"), Add: &client.Addition{Amount: p.Cents}},
 		},
-	})
+	}
+	_, err := l.store.Commit(ctx, transaction)
+	if rejection, found := errors.AsType[*client.Error](err); found && rejection.IsCallNotApplied {
+		// Outside sync, a final rejection needs a recovery token. Each earlier call had that of its Go client.
+		transaction.IfRecoveryToken = rejection.RecoveryToken
+		_, err = l.store.Commit(ctx, transaction)
+	}
 	switch code := client.GetCode(err); {
 	case code == client.CodeConditionFailed:
 		return nil

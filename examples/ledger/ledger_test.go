@@ -107,6 +107,10 @@ func TestPaymentDroppedByPromotionAppliesOnceWhenRepeated(t *testing.T) {
 	require.NoError(t, err)
 	p := payment{ID: "1", From: f.accounts[0], To: f.accounts[1], Cents: testOpeningCents}
 	require.NoError(t, f.books.postPayment(t.Context(), p))
+	require.Eventually(t, func() bool { // A call that needs several attempts has no final rejection in async.
+		overdraft := payment{ID: fmt.Sprint(rand.Uint64()), From: p.From, To: p.To, Cents: 1}
+		return errors.Is(f.books.postPayment(t.Context(), overdraft), errInsufficientFunds)
+	}, time.Minute, 20*time.Millisecond)
 	f.promoteSecondary(devcluster.SiteEast)
 	require.Zero(t, f.checkTotal())
 	for range 2 {

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/status"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devtest"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
@@ -80,16 +78,29 @@ func TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 }
 
 // The CLI uses this client. An earlier HTTP call with the request ID and without a token can arrive after a promotion.
-func TestKnownIssueGoRetryOfTokenlessCallIsFinalOutsideSync(t *testing.T) {
+func TestGoRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 	t.Parallel()
-	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
-	_, err := cluster.Connect(client.Options{}).Commit(t.Context(), &client.Transaction{
-		RequestID: []byte("id"), Conditions: []client.Condition{{Key: []byte("a")}}, Writes: []client.Write{{Key: []byte("a")}},
-	})
-	var rejection *client.Error
-	require.ErrorAs(t, err, &rejection)
-	require.Equal(t, client.CodeConditionFailed, rejection.Code)
-	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, client.OutcomeUnknown, rejection.Outcome) })
+	withID, withToken := client.WithRequestID([]byte("id")), client.IfRecoveryToken(100_000_000)
+	for name, test := range map[string]struct {
+		isInBothSites   bool
+		options         []client.WriteOption
+		expectedOutcome client.Outcome
+	}{
+		"async":                      {false, []client.WriteOption{withID}, client.OutcomeUnknown},
+		"async with a token":         {false, []client.WriteOption{withID, withToken}, client.OutcomeNotApplied},
+		"async without a request ID": {false, nil, client.OutcomeNotApplied},
+		"both sites":                 {true, []client.WriteOption{withID}, client.OutcomeNotApplied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{BothSites: test.isInBothSites})
+			_, err := cluster.Connect(client.Options{}).Put(t.Context(), []byte("a"), nil, append(test.options, client.IfAbsent())...)
+			var rejection *client.Error
+			require.ErrorAs(t, err, &rejection)
+			require.Equal(t, client.CodeConditionFailed, rejection.Code)
+			require.Equal(t, test.expectedOutcome, rejection.Outcome)
+			require.Equal(t, test.expectedOutcome == client.OutcomeUnknown, rejection.IsCallNotApplied)
+		})
+	}
 }
 
 // The first call with a generated request ID gets call_not_applied, so its rejection is final.

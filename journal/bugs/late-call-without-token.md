@@ -21,9 +21,9 @@ That matches a test in which a replayed rejection stayed unknown after a power l
 
 **What remains.** A recovery that lacks every replica with the rejection loses it, as it loses the sync writes beside it: `TestLimitLateCallWithoutTokenOutlivesLostSyncRejection`. Only the first or the third option avoids that.
 
-A retry through the CLI or the Go client is still called final: `TestKnownIssueGoRetryOfTokenlessCallIsFinalOutsideSync`. Dropping the condition on `InputAge` would close that.
-It was not built, because every Go program with its own request IDs and no explicit token would then get `outcome-unknown` outside sync, and would have to read `IsCallNotApplied`.
+**Other interfaces.** The first fix applied only to forwarded calls, so a retry through the CLI or the Go client was still called final. Those cannot know how an earlier call was sent either, and now follow the same rule.
+A Go program whose calls all come from the Go client gets a final answer by repeating with the error's token, as the ledger example does. The client cannot do that by itself, because that repetition asserts how the earlier calls were sent.
 
-**Test.** `TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply`, `TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall`, and `TestRejectionWithoutTokenIsFinalUnlessPromotionCanDropIt` on real processes.
+**Test.** `TestGoRejectionWithoutTokenIsFinalOnlyForItsCall`, `TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply`, `TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall`, and `TestRejectionWithoutTokenIsFinalUnlessPromotionCanDropIt` on real processes.
 
-**Cost.** A program with its own request IDs that sends no token and ignores the flag repeats each rejected write until sync returns. The changelog has the upgrade step.
+**Cost.** A program of any interface with its own request IDs that sends no token and ignores the flag repeats each rejected write until sync returns. The changelog has the upgrade step.
