@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/dev/link"
+	"github.com/puvela/twinkv/test/e2e"
 )
 
 func TestLoadedClusterUpgradesNodeByNode(t *testing.T) {
@@ -58,6 +60,26 @@ func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Versi
 		c.RunCommand("restore", backupPath, incrementalPath, "--prefix", prefix, "--overwrite", "--delete-extra-keys", "--allow-partial-transactions")
 	}
 	require.Equal(t, computeContents(1), scanRoundValues(t, connected))
+}
+
+// An upgraded cluster keeps its recovery token, and a new one refuses it.
+func TestRecoveryTokenOutlastsUpgrade(t *testing.T) {
+	t.Parallel()
+	c := startMixedCluster(t, version.V5, 4)
+	token := fmt.Sprint("--if-recovery-token=", c.ConnectClient().GetRecoveryToken())
+	require.Equal(t, "--if-recovery-token=100000000", token)
+	for _, names := range [][]string{{"west-1", "east-1"}, append(c.listNames(devcluster.RoleController), "west-2", "east-2")} {
+		c.restartProcesses(c.newRelease, names...)
+		for index := range 8 {
+			c.RunCommand("put", fmt.Sprint("new-", index), "1", token)
+			c.runOldCommand("put", fmt.Sprint("old-", index), "1", token)
+		}
+	}
+	finalizeUpgrade(c.Fixture)
+	c.RunCommand("put", "finalized", "1", token)
+
+	replacement := e2e.Start(t, devcluster.Options{ShardCount: 1})
+	replacement.RequireRefusal(5, "recovery_token_changed", "put", "replaced", "1", token)
 }
 
 // requireFinalizationRefusals runs each recovery and bulk command, and the features of version 5, before the finalization.
