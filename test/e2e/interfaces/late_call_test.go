@@ -50,7 +50,7 @@ func TestPausedProxyAppliesNoRejectedWriteAfterPromotion(t *testing.T) {
 	f.WaitForMode("async")
 	for _, key := range []string{"grpc", "http"} {
 		f.RunCommand("put", key, "other")
-		f.RequireRefusal(5, "not-applied", "put", key, "", "--if-absent", "--request-id", key)
+		f.RequireRefusal(6, "condition_failed (outcome-unknown", "put", key, "", "--if-absent", "--request-id", key)
 	}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")
