@@ -19,7 +19,12 @@
 **The same mistake in reverse.** A multi-tag transaction whose coordinator had aborted an attempt kept `outcome-unknown` in each replay until a rejoin, although no other site could hold that attempt.
 That matches a test in which a replayed rejection stayed unknown after a power loss in a promoted site; its run was not repeated. The same rule now makes it final.
 
-**What remains.** A recovery that lacks every replica with the rejection loses it, as it loses the sync writes beside it: `TestLimitLateCallWithoutTokenOutlivesLostSyncRejection`. Only the first or the third option avoids that.
+**What remains.** A recovery that lacks every replica with the rejection loses it, as it loses the sync writes beside it: `TestKnownIssueLateCallWithoutTokenOutlivesLostSyncRejection`. The first and the third option avoid that, so it is a known issue and no limit.
+
+**Attempt at that case.** A forwarder dated each call with a request ID and without a token one window back, so that the shard refused it for that long after a recovery. On real processes, with a window of 20 s instead of 10 minutes,
+every such insert failed as 503 for 20 s after a promotion, while the CLI wrote. They failed for another 20 s after a later restart of the site, because a node stores no time of a recovery, and dates it by its own start.
+Ten minutes without those writes after each recovery and such restart are worse than the bug, so it was not kept.
+A design that was not built: the controllers store the time of each recovery that needed `--confirm-data-loss`, and only those cause the refusal. It needs a field in the topology, and nodes that compare that time with their clocks.
 
 **Other interfaces.** The first fix applied only to forwarded calls, so a retry through the CLI or the Go client was still called final. Those cannot know how an earlier call was sent either, and now follow the same rule.
 A Go program whose calls all come from the Go client gets a final answer by repeating with the error's token, as the ledger example does. The client cannot do that by itself, because that repetition asserts how the earlier calls were sent.

@@ -5,7 +5,7 @@ checked them by reading, and looked for a third action or an earlier decision th
 
 | Case and argument | Way out that the check tried | Result |
 |---|---|---|
-| [A late call without a token](token.md#two-candidates-for-limits) | Refuse all calls without a token for 10 minutes after a recovery | That stops every released program just when it must resume, and a delay has no bound. It did not hold: the rejection itself [can say that it is not final](../bugs/late-call-without-token.md) |
+| [A late call without a token](token.md#two-candidates-for-limits) | Refuse all calls without a token for 10 minutes after a recovery | That stops every released program just when it must resume, and a delay has no bound. It did not hold: the rejection itself [can say that it is not final](../bugs/late-call-without-token.md). A rejection that is lost with all its replicas is a known issue, because a refusal would avoid it |
 | [A recovery from a former leader](token.md#two-candidates-for-limits) | Drop the unproven entries, or make no rejection final while that leader is down | The first loses acknowledged writes. With the second, one node that never returns ends all final rejections of its shards. It did not hold: [a record of each term](../bugs/recover-revives-rejected-write.md#attempts-for-a-shard-with-two-sites) would decide it, so it is a known issue |
 | [A backup that misses a later raise](../bugs/backup-misses-later-raise.md) | Derive the versions from the clock alone | A raise has to pass a foreign backup's versions at once, so no rate bounds it. It holds, also against [earlier decisions](../bugs/backup-misses-later-raise.md#why-no-earlier-decision-avoids-it) |
 | [Simultaneous restores](../bugs/simultaneous-restores-repeat-versions.md) | Random bits in the first term | They lower the probability, but not to zero, and cost the order of restores. It holds |

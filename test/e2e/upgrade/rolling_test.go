@@ -64,7 +64,6 @@ func checkLoadedClusterUpgradesNodeByNode(t *testing.T, oldVersion version.Versi
 
 // An upgraded cluster keeps its recovery token, and a new one refuses it.
 func TestRecoveryTokenOutlastsUpgrade(t *testing.T) {
-	t.Parallel()
 	c := startMixedCluster(t, version.V5, 4)
 	token := fmt.Sprint("--if-recovery-token=", c.ConnectClient().GetRecoveryToken())
 	require.Equal(t, "--if-recovery-token=100000000", token)

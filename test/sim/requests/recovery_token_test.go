@@ -229,7 +229,7 @@ func TestLateCallWithTokenDoesNotOutliveRejection(t *testing.T) {
 }
 
 // The forwarding node receives the bytes of a new call, and adds its own token.
-func TestLimitLateCallWithoutTokenOutlivesLostSyncRejection(t *testing.T) {
+func TestKnownIssueLateCallWithoutTokenOutlivesLostSyncRejection(t *testing.T) {
 	simtest.RunRecoveryTest(t, func(c *sim.Cluster, layout simtest.ShardLayout) {
 		c.Network.Filter = func(frame *sim.Frame) bool {
 			return frame.Header.Kind != wire.KindShardMessages || frame.To != layout[1] && frame.To != layout[3]
