@@ -41,8 +41,8 @@ type Coordinator struct {
 	Caller Caller
 	// CallArbiter sends request to the arbiter at address, and waits for a bounded time.
 	CallArbiter func(address string, request *arbiterpb.Request) (*arbiterpb.State, error)
-	// IsPortClosed reports whether the host of node refuses connections to its address, so that no process of node runs there.
-	IsPortClosed func(node topology.Node) bool
+	// IsNodeStopped reports whether it is certain that no process of node runs. A refused connection does not show that.
+	IsNodeStopped func(node topology.Node) bool
 	// Seeds are storage nodes to start from. They need only the fields that Caller uses.
 	Seeds []topology.Node
 	// Operator is the name for the report and the audit log.

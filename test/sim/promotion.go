@@ -110,8 +110,8 @@ func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *fai
 		return nil
 	}
 	coordinator.CallArbiter, coordinator.ConfirmNoPromotion = c.Arbiter.awaitReply, ClusterName
-	// This includes a host without power, for which the operator gives RecoverOptions.ConfirmPoweredOff.
-	coordinator.IsPortClosed = func(node topology.Node) bool { return !c.GetProcess(node.ID).IsRunning() }
+	// This stands for a true RecoverOptions.ConfirmPoweredOff.
+	coordinator.IsNodeStopped = func(node topology.Node) bool { return !c.GetProcess(node.ID).IsRunning() }
 	for _, p := range c.GetNodes() {
 		coordinator.Seeds = append(coordinator.Seeds, p.Spec)
 	}

@@ -11,6 +11,7 @@ import (
 
 // A node that loses the controllers keeps the quorum size of its last grant, however many nodes run later. A forced recovery needs
 // a lower bound of it. So a lower size is committed before it is granted, and a higher one after the node has received it.
+// Zero means that the node may serve without a lease.
 
 // grantServingLease answers the last report of s. It returns nil if this or a later leader may have retired that store.
 func (l *Leader) grantServingLease(node *topology.Node, s *session.Session) *controlpb.ServingLease {

@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,7 +16,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
-	"github.com/puvela/twinkv/internal/net/dial"
 	"github.com/puvela/twinkv/internal/net/resolve"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/arbiterrpc"
@@ -50,25 +46,22 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 	coordinator.CallArbiter = func(address string, request *arbiterpb.Request) (*arbiterpb.State, error) {
 		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}
-	coordinator.IsPortClosed = func(node topology.Node) bool { return isPortClosed(ctx, endpoints, node) }
+	coordinator.IsNodeStopped = isStoppedLocally
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})
 	}
 	return coordinator
 }
 
-// isPortClosed sends a probe with its own dialer, because gRPC keeps only the text of a dial error.
-func isPortClosed(ctx context.Context, endpoints rpc.Endpoints, node topology.Node) bool {
-	var isRefused atomic.Bool
-	dialer := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		connection, err := dial.Connect(ctx, address)
-		isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
-		return connection, err
-	})
-	endpoints.DialOptions = append([]grpc.DialOption{dialer}, endpoints.DialOptions...)
-	caller := &grpcCaller{ctx: ctx, endpoints: endpoints}
-	caller.CallNodes([]topology.Node{node}, &failoverpb.Request{}, failover.DefaultProbeTimeout)
-	return isRefused.Load()
+// isStoppedLocally reports whether node belongs to this machine, and no process listens on its address. It sends no packet,
+// because a firewall refuses a connection just as a host without the process does. Only a loopback address shows the machine:
+// with net.ipv4.ip_nonlocal_bind, the bind to any other address succeeds.
+func isStoppedLocally(node topology.Node) bool {
+	if !topology.IsLoopbackAddress(node.Addresses.GRPC) {
+		return false
+	}
+	listener, err := resolve.Default.Listen(node.Addresses.GRPC)
+	return err == nil && listener.Close() == nil
 }
 
 type grpcCaller struct {

@@ -2,7 +2,9 @@ package failoverclient
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/devcluster"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/rpc"
@@ -49,14 +52,20 @@ func TestAdvertisedAddressBeyondLoopbackNeedsTLS(t *testing.T) {
 	}
 }
 
-func TestOnlyRefusedConnectionShowsClosedPort(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// The dialer stands for a firewall that resets every connection.
+func TestRefusedConnectionDoesNotShowStoppedNode(t *testing.T) {
+	addresses, release, err := devcluster.ReserveAddresses(1)
+	defer release()
 	require.NoError(t, err)
-	server := grpc.NewServer()
-	go func() { _ = server.Serve(listener) }()
-	node := topology.Node{Addresses: topology.Addresses{GRPC: listener.Addr().String()}}
-	coordinator := NewCoordinator(t.Context(), rpc.Endpoints{AllowPlaintext: true}, "operator")
-	require.False(t, coordinator.IsPortClosed(node))
-	server.Stop()
-	require.True(t, coordinator.IsPortClosed(node))
+	listener, err := net.Listen("tcp", addresses[0].String())
+	require.NoError(t, err)
+	refuseConnection := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED })
+	coordinator := NewCoordinator(t.Context(), rpc.Endpoints{AllowPlaintext: true, DialOptions: []grpc.DialOption{refuseConnection}}, "operator")
+	isStopped := func(address string) bool {
+		return coordinator.IsNodeStopped(topology.Node{Addresses: topology.Addresses{GRPC: address}})
+	}
+	require.False(t, isStopped(addresses[0].String()))
+	require.NoError(t, listener.Close())
+	require.True(t, isStopped(addresses[0].String()))
+	require.False(t, isStopped(fmt.Sprintf("0.0.0.0:%d", addresses[0].Port())), "a successful bind beyond loopback proves nothing")
 }

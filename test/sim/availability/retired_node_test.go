@@ -222,6 +222,7 @@ func checkRetirementNotice(t *testing.T, filter func(*sim.Frame) bool) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 4, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
+		c.RunFor(time.Second) // The controllers store the quorum size of each node.
 		c.AllowsRebuilds = true
 		layout := c.GetLayout(0)
 		retired := layout[:topology.SlotSecondaryVoter]

@@ -54,17 +54,14 @@ func startAsyncMaintenance(c *sim.Cluster) {
 // recoverBesideIsolatedNodes separates the nodes from all other servers and from the operator, who retires them at once.
 // It reports whether one of them then answers a client's get or put.
 func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
-	return recoverWithCoordinator(c, t, c.NewCoordinator(nil), isolated, confirmPoweredOff)
-}
-
-func recoverWithCoordinator(c *sim.Cluster, t *testing.T, coordinator *failover.Coordinator, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
+	coordinator := c.NewCoordinator(nil)
 	isolateProcesses(c, isolated)
 	coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
 	var names []string
 	for _, p := range isolated {
 		names = append(names, p.Spec.Name)
 	}
-	survivor := c.GetNodes()[slices.IndexFunc(c.GetNodes(), func(p *sim.Process) bool { return !slices.Contains(isolated, p) })]
+	survivor := c.GetNodes()[slices.IndexFunc(c.GetNodes(), func(p *sim.Process) bool { return p.IsRunning() && !slices.Contains(isolated, p) })]
 	callAdmin := func(request proto.Message) (response proto.Message, failure error) { // An isolated node would time out first.
 		isDone := false
 		survivor.SubmitAdmin(request, func(result proto.Message, err error) { isDone, response, failure = true, result, err })
@@ -136,21 +133,20 @@ func TestLimitRetiredMajorityOfNodesServes(t *testing.T) {
 	})
 }
 
-// A firewall resets the operator's connections, so the ports of running nodes count as closed, and no confirmation is required.
-func TestKnownIssueConnectionResetsRetireRunningNodes(t *testing.T) {
+// The two voters have had no directive since the promotion, so they need no lease.
+func TestRecoveryRefusesPromotedNodesWithoutLease(t *testing.T) {
 	t.Parallel()
-	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
-		startAsyncMaintenance(c)
 		layout := c.GetLayout(0)
-		isolated := slices.DeleteFunc(slices.Clone(c.GetNodes()), func(p *sim.Process) bool { return p == layout[2] || p == layout[3] })
-		coordinator := c.NewCoordinator(nil)
-		coordinator.IsPortClosed = func(node topology.Node) bool { return slices.Contains(isolated, c.GetProcess(node.ID)) }
-		isServed, err := recoverWithCoordinator(c, t, coordinator, isolated, "")
-		if err != nil {
-			require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
-		}
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.False(t, isServed) })
+		isolated := layout[topology.SlotSecondaryVoter:]
+		evidence := c.DestroySite(simtest.East)
+		c.Network.Block(isolated, c.GetControllers())
+		c.PromoteAfterRefusal(simtest.West, evidence)
+		c.RunFor(30 * time.Second)
+		isServed, err := recoverBesideIsolatedNodes(c, t, isolated, "")
+		require.False(t, isServed)
+		require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
 	})
 }
 
