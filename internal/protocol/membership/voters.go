@@ -146,7 +146,7 @@ func (v *View) planSwapDuringJoint() Step {
 func (v *View) planVoterSet(voters []base.ReplicaID) Step {
 	isVoter := func(m raft.Member) bool { return slices.Contains(voters, m.ID) }
 	var oldCount, newCount int
-	var isChanged, isUrgent bool
+	var isChanged, isUrgent, promotesOutdatedNode bool
 	for i := range v.Members {
 		member := &v.Members[i]
 		if member.Voter {
@@ -157,6 +157,12 @@ func (v *View) planVoterSet(voters []base.ReplicaID) Step {
 		}
 		isChanged = isChanged || member.Voter != isVoter(member.Member)
 		isUrgent = isUrgent || member.Voter && !isVoter(member.Member) && !member.Health.isUsable()
+		promotesOutdatedNode = promotesOutdatedNode || !member.Voter && isVoter(member.Member) && member.HasOlderTopology
+	}
+	// With a fourth voter, the failure of either site ends the majority. The new one must announce the layout that asks
+	// for it, which shows that its node has not failed before that layout.
+	if newCount > max(oldCount, voterCount) && promotesOutdatedNode {
+		return Step{}
 	}
 	// A site gives up a voter only after the other site has gained one.
 	if !isChanged || newCount < min(oldCount, v.countTargets(topology.SlotLearner)) {

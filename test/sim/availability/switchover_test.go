@@ -204,8 +204,8 @@ func TestKnownIssueLinkCutDuringSwitchoverFailsWrites(t *testing.T) {
 	})
 }
 
-// The leaders get the exchanged layouts before they detect the failure, and move a vote from an east replica to a dead learner.
-func TestKnownIssueSwitchoverGivesDeadLearnerVote(t *testing.T) {
+// The leader gets the exchanged layout before it detects the failure.
+func TestSwitchoverGivesDeadLearnerNoVote(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: 1, ShardCount: 1}, func(c *sim.Cluster) {
 		c.WaitUntilSettled()
@@ -218,8 +218,8 @@ func TestKnownIssueSwitchoverGivesDeadLearnerVote(t *testing.T) {
 		simtest.HoldDownNodes(failedNodes...)
 		c.RunFor(20 * time.Second)
 		isServed := isServedByAnyNode(c, func() *sim.Operation { return c.NewPut(0, 0) })
-		require.Equal(t, isServed, isLearner())
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.True(t, isServed, "both east replicas of shard 0 are intact") })
+		require.True(t, isLearner())
+		require.True(t, isServed, "both east replicas of shard 0 are intact")
 		for _, p := range failedNodes {
 			simtest.Release(p)
 		}

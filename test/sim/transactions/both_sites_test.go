@@ -38,8 +38,6 @@ func runStalledSwitchoverAfter(t *testing.T, setUp func(f *fixture), script func
 		f.RunAdmin(&twinkvv1.SwitchoverRequest{Site: sim.SiteNames[simtest.West]})
 		f.WaitUntil("the new primary site", time.Minute, func() bool { return f.GetTopology().PrimarySite == simtest.West })
 		simtest.HoldDownNodes(s.failedNodes...)
-		// The leaders must detect that failure before they get the exchanged layouts. See TestKnownIssueSwitchoverGivesDeadLearnerVote.
-		f.Schedule(400*time.Millisecond, f.Network.Block(simtest.ListSiteControllers(f.Cluster, simtest.West), f.GetSiteNodes(simtest.East)))
 		var intactShards []base.ShardID
 		for shard := range base.ShardID(f.Options.ShardCount) {
 			isAffected := func(p *sim.Process) bool { return !p.IsRunning() || p == otherLayout[topology.SlotLeader] }
