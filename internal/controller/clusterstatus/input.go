@@ -34,6 +34,8 @@ type Input struct {
 	MissingWrites []*twinkvv1.MissingWrites
 	// IsPromotionReady is set if the secondary site could take over every shard.
 	IsPromotionReady bool
+	// IsPlanOverdue is set if no node has sent the plan of the last promotion, which an exact export needs.
+	IsPlanOverdue bool
 	// IsSyncProvable, IsAsyncBlocked, ArbiterHealth and ArbiterMaxVersion are the fields of the status.
 	IsSyncProvable, IsAsyncBlocked bool
 	ArbiterHealth                  string

@@ -11,6 +11,7 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/controller/controlpb"
 	"github.com/puvela/twinkv/internal/controller/losses"
+	"github.com/puvela/twinkv/internal/controller/nextstep"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
 )
@@ -55,6 +56,10 @@ func (b *Builder) BuildStatus(in *Input) *twinkvv1.Status {
 	result.Alarms = controlpb.EncodeAlarms("", in.Alarms)
 	controlpb.CollectAlarms(result)
 	controlpb.SetHeadline(result)
+	if steps := nextstep.ListSteps(result); in.IsPlanOverdue && len(steps) > 0 && steps[0].Action == nextstep.Export {
+		result.Advice += " No running node has the plan of the promotion. If every promoted disk has been replaced, the export needs " +
+			"--allow-missing-plan, and this advice remains until you accept the loss."
+	}
 	if in.HasWaitingMove && result.AsyncBlocked && result.ArbiterHealth != controlpb.HealthFenced {
 		result.Advice = fmt.Sprintf("Stores have moved to another host or directory, and wait for half of their site or for a switch to async. "+
 			"Start any stopped storage node that has not moved, or make sure that nobody promotes %s and run `twinkv dr force-async --confirm-no-promotion %s`.",

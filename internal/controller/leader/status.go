@@ -61,7 +61,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		ForegroundRate: l.linkBudget.ComputeForegroundRate(), CatchUpBudget: l.linkBudget.ComputeCatchUpBudget(), Backlog: l.linkBudget.GetBacklog(),
 		LongestCatchUpSeconds: l.linkBudget.GetLongestSeconds(),
 		ArbiterHealth:         l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
-		ArbiterMaxVersion: l.arbiter.GetMaxVersion(l.now), HasWaitingMove: l.gate.IsAsyncNeededForMove(),
+		ArbiterMaxVersion: l.arbiter.GetMaxVersion(l.now), HasWaitingMove: l.gate.IsAsyncNeededForMove(), IsPlanOverdue: l.promotion.IsPlanOverdue(),
 	}
 	if input.IsAsyncBlocked { // An imported shard counts as unfinished until it commits, which needs that switch.
 		input.WaitingFor = l.modeMachine.GetWaitingFor()

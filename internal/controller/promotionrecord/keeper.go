@@ -2,6 +2,7 @@ package promotionrecord
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -83,6 +84,14 @@ func (k *Keeper) ExchangePromotionRecord(from base.NodeID, received *controlpb.P
 
 func (k *Keeper) isPlanMissing() bool {
 	return len(k.State.Stored.PromotionPlan) == 0 && k.State.Topology.ClusterVersion >= version.V5
+}
+
+// planDeliveryTimeout is far longer than a promoted node needs to send the plan.
+const planDeliveryTimeout = time.Minute
+
+// IsPlanOverdue reports whether the controllers lack the plan of a promotion, although a running promoted node would have sent it.
+func (k *Keeper) IsPlanOverdue() bool {
+	return k.isPlanMissing() && k.Environment.GetWallTime().Sub(time.Unix(0, k.State.Stored.PromotionUnixNs)) > planDeliveryTimeout
 }
 
 // DecidePromotionRecord commits what the nodes have sent and what this leader has observed, and audits each

@@ -25,7 +25,10 @@ func (s *scenario) exportWithoutPlan() {
 	s.Network.Filter = func(frame *sim.Frame) bool {
 		return frame.To.Spec.Role != topology.RoleController || !bytes.Contains(frame.Payload, zstdMagic)
 	}
+	heal := s.Network.CutLink()
+	s.RunFor(6 * time.Second) // The old site starts async, so the record of missing writes stays open.
 	s.DestroySite(fencedSite)
+	heal()
 	s.RunFor(4 * time.Second)
 	s.requireSuccess(s.runCommand("dr", "fence", "--operator=simulation", "--confirm-primary-fenced", sim.ClusterName, "--no-evidence"), nil)
 	s.requireSuccess(s.runCommand("dr", "promote", "--operator=simulation"), nil)
@@ -33,6 +36,10 @@ func (s *scenario) exportWithoutPlan() {
 	s.RestoreSite(fencedSite)
 	s.requireSuccess(s.runCommand("dr", "rejoin", "--confirm-data-loss", sim.ClusterName), nil)
 	s.waitForReplicas()
+	s.RunFor(time.Minute)
+	if result := s.runCommand("status"); !strings.Contains(result.stdout, "--allow-missing-plan") {
+		s.Failf("expected advice that names --allow-missing-plan: %s", result)
+	}
 	for _, p := range s.GetSiteNodes(fencedSite.GetOther()) {
 		p.HoldDown()
 	}
