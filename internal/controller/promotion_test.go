@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/test/sim"
 )
@@ -86,4 +88,25 @@ func TestSiteLossDuringSwitchover(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The secondary controllers are learners, for which no commit waits.
+func TestKnownIssuePromotionLosesAuditEventOfSyncMode(t *testing.T) {
+	runScenario(t, sim.Options{NodeCount: 2, ShardCount: 2}, func(t *testing.T, c *sim.Cluster) {
+		controllers := listControllers(c, west)
+		for _, p := range controllers {
+			p.Kill()
+		}
+		c.RunAdmin(&twinkvv1.UpdateSettingsRequest{Settings: &twinkvv1.Settings{LinkBudgetPercent: 33}})
+		c.RunFor(10 * time.Second)
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		require.Contains(t, describeHistory(c), " to 33")
+		evidence := c.DestroySite(east)
+		sim.MakeGroupStart(controllers)()
+		c.RunFor(3 * time.Second)
+		c.Promote(evidence)
+		waitForStatus(t, c, west, "the new group", 3*time.Second, func(status *twinkvv1.Status) bool { return status.AwaitingRejoin })
+		history := describeHistory(c)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, history, " to 33") })
+	})
 }

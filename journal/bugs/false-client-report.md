@@ -29,6 +29,6 @@ A forger could pose as a released client, whose true report has no signature. So
 **Cost.** One comparison for each response, and 13 bytes for each connection and state. A released program cannot write with a new certificate unless that is issued with `--unsigned-reports`.
 The machines' random generator is now ChaCha8, because the key comes from it.
 
-**What remains.** A certificate without the mark, and a cluster without TLS (`TestLimitFalseClientReportAmendsVerdict`).
+**What remains.** A certificate without the mark, and a cluster without TLS (`TestLimitFalseClientReportAmendsVerdict`). Without TLS, nothing tells a released program from a forger, and any client can also run `dr fence` itself.
 
 **Test.** `TestFalseClientReportChangesNoVerdict`, `TestSignedClientReportRefutesEvidence`, `TestSignedReportOfWriteRoleRefutesEvidence` and `TestUnsignedReportNeedsCertificateOfEarlierClient`.

@@ -10,6 +10,6 @@ The guarantees had lost the promise about flapping and gray links, and had made 
 **Fix.** The summaries now match the product, and both promises are stated again. The one about latency names its open bug.
 
 One summary had to become weaker. It said that the audit log survives the loss of the primary site. An event behind a cut link cannot reach the other site, so that could only hold if every audited command were refused during an outage.
-That includes `dr recover` and forcing async, which exist for outages.
+That includes `dr recover` and forcing async, which exist for outages. That argument [does not cover a working link](promotion-loses-audit-event.md).
 
 **Test.** None beyond the checks of links and commands in test/docs.

@@ -64,8 +64,15 @@ A model-run independent test checked them. The check is model-labelled. Three do
 | Argument | Result | Test |
 |---|---|---|
 | A third voter's log with a gap | It does not hold. It assumes a copy of all data, and a copy of only the missing entries or of the changed keys was not tried | `TestKnownIssueRecoveryDropsLogOfThirdVoterWithoutCopy` |
-| A retired majority of the nodes | It holds only for a false confirmation. Behind a firewall that resets connections none is needed, because `omitStoppedNodes` trusts closed ports. The command could require it there too | `TestKnownIssueConnectionResetsRetireRunningNodes` |
+| A retired majority of the nodes | It holds only for a false confirmation. None was needed [behind a firewall that resets connections](../bugs/connection-reset-counts-as-stopped.md), or [after a promotion](../bugs/promoted-nodes-retired-without-lease.md). Both are fixed | `TestRefusedConnectionDoesNotShowStoppedNode`, `TestRecoveryRefusesPromotedNodesWithoutLease` |
 | Two promotions from one switchover | It holds for the missing writes, but not for the lower IDs: a clock would order two sequential promotions | `TestKnownIssueSecondPromotionLowersStateID` |
+
+A second model-run review found two more.
+
+| Argument | Result | Test |
+|---|---|---|
+| A clone of a machine | It does not hold, because [every reboot could count as a move](moved-stores.md#what-remains) | `TestKnownIssueCloneOfMachineCountsAsReboot` |
+| The audit log | It holds only behind a cut link. [With a working link](../bugs/promotion-loses-audit-event.md), a command could wait for its event | `TestKnownIssuePromotionLosesAuditEventOfSyncMode` |
 
 ## Attempts that failed
 

@@ -37,6 +37,9 @@ The move of a whole secondary site passes through async, also if the cluster was
 
 ## What remains
 
-A clone of a whole machine with all of those properties looks like a reboot (`TestLimitCloneOfMachineCountsAsReboot`). The first fix covered that case if no isolated node ran.
+A clone of a whole machine with all of those properties looks like a reboot (`TestKnownIssueCloneOfMachineCountsAsReboot`). The first fix covered that case if no isolated node ran.
+
+That is a known issue and no limit, because a clone has its own boot ID. In an attempt in the simulation, each power loss changed the location. After a plain power loss of both sites, the cluster then passed through async, and under the manual policy it served no shard without an operator.
+Without the change it returned in the same sync state under both policies. An ordinary fault would become an outage to close a case that needs three, so it was not kept.
 
 The simulation's two exemptions for cloned disks are gone: the refusal checker no longer reads the watermark, and no original is rebooted when its witnesses are lost.

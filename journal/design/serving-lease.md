@@ -32,7 +32,16 @@ Take a set of nodes that must serve without controllers, such as the primary sit
 
 The set receives the same messages in A and B, and the command in B and C. A refusal in B is therefore also one in C, where the only way to finish is the operator's statement that the nodes are dead. The command already requires that.
 So each set that serves without controllers depends on that statement. The lease shrinks those sets from any two voters to most of the running nodes (`TestLimitRetiredMajorityOfNodesServes`).
-A promoted site that has yet to hear a controller needs no lease, because a promotion needs no controller.
+A promoted site that has yet to hear a controller needs no lease, because a promotion needs no controller. The command [refuses to retire such nodes](../bugs/promoted-nodes-retired-without-lease.md) without that statement.
+
+### Why a link cut without controllers stops the primary site
+
+Cluster version 5 kept serving reads and async writes then. The primary site is the set of the table above, and in a site of two nodes it is exactly the two voters of the bug.
+If it serves in A, it serves in B, and `dr recover` is safe there only if the operator's statement is true. So no design has both that availability and a safe recovery of a hidden site.
+
+The other choice was built: a quorum size of half of the nodes, rounded up. The stored bound keeps it safe as long as `--confirm-powered-off` is true.
+But the loss of either of two equal sites then needs that flag, as do any two nodes of four (`TestRetiredNodesServeNothingBehindPartition` failed with that refusal).
+A flag that the common recovery needs is no longer checked, and a false one pays out a balance twice. The stop needs the loss of two controllers and of the link together, and loses nothing. It was kept.
 
 ## What the wait broke
 
@@ -52,7 +61,7 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 
 Those two nodes are in history B above, so no rule of theirs can stop them without stopping a site that runs alone and loses its controllers. A fixed size of half of all nodes, or a time limit on a reduced size, would do just that.
 So the command must know. The controllers store a lower bound of each node's size: a lower size is committed before it is granted, and a higher one after the node has acknowledged it.
-`dr recover` and `dr import` count the dead nodes whose ports are not closed. If these reach the bound of one of them, the command refuses before the retirement, until `--confirm-powered-off` (`TestRecoveryRefusesMinorityWithEarlierQuorumSize`).
+`dr recover` and `dr import` count the dead nodes that are not [known to be stopped](../bugs/connection-reset-counts-as-stopped.md). If these reach the bound of one of them, the command refuses before the retirement, until `--confirm-powered-off` (`TestRecoveryRefusesMinorityWithEarlierQuorumSize`).
 That also covers a hidden majority. `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
 
 It costs one controller commit and one control copy whenever half of the number of running nodes changes, and a second run of the command after most running machines have lost power.

@@ -227,7 +227,7 @@ func TestStoppedPrimaryNodeIsNoWitnessOfCopies(t *testing.T) {
 }
 
 // The clones have the LocationID of their originals, so the controllers receive the same reports as after a reboot.
-func TestLimitCloneOfMachineCountsAsReboot(t *testing.T) {
+func TestKnownIssueCloneOfMachineCountsAsReboot(t *testing.T) {
 	t.Parallel()
 	simtest.RunScenario(t, makePolicyOptions(topology.AsyncAutomatic), func(c *sim.Cluster) {
 		c.WaitUntilSettled()
