@@ -12,3 +12,4 @@ The verdict and the report's missing members are unchanged.
 **Rejected.** The second condition alone also accepts a node that was down throughout the drain, and lacks its sync writes.
 
 **Test.** `TestFenceDuringDrainRefusesOnlyOutdatedReplica`. The simulation no longer requires the refusal if a replica has every missing node of the layout as a member.
+On real processes with 1,500 shards, the fence refused 29 shards before the fix. After it, the fence and a consistent promotion succeeded and kept all 96 writes that had required both sites (one run each).
