@@ -14,6 +14,9 @@ const (
 	feedPageSize      = 256 << 10
 	feedWriteOverhead = 128
 	feedEventOverhead = 256
+	// A consumer is slow if the queue waits for slowConsumerWait before it has accepted speedSampleSize bytes.
+	slowConsumerWait = time.Second
+	speedSampleSize  = 8 << 20
 )
 
 // feedQueue passes pages from the goroutine that polls a feed to the caller. It holds half of the reader's buffer size, or one page.
@@ -25,6 +28,15 @@ type feedQueue struct {
 	size         atomic.Int64
 	takenSignals chan struct{}
 	takenSize    int
+	// sampleSize bytes have been added, after waits of sampleWait in total, since the last report of the consumer's speed.
+	sampleSize int
+	sampleWait time.Duration
+}
+
+// feedProducer is the part of a feedreader.Reader that the queue uses while it waits for the caller.
+type feedProducer interface {
+	GetBufferSize() int
+	ReportConsumerSpeed(isSlow bool)
 }
 
 type feedPage struct {
@@ -63,20 +75,32 @@ func (q *feedQueue) fillQueue(ctx context.Context, reader *feedreader.Reader, wa
 	}
 }
 
-func (q *feedQueue) addPage(ctx context.Context, page feedPage, reader *feedreader.Reader) error {
-	for size := q.size.Load(); size > 0 && int(size)+page.size > reader.GetBufferSize()/2; size = q.size.Load() {
+func (q *feedQueue) addPage(ctx context.Context, page feedPage, reader feedProducer) error {
+	for size := q.size.Load(); size > 0 && (int(size)+page.size > reader.GetBufferSize()/2 || len(q.pages) == cap(q.pages)); size = q.size.Load() {
+		startedAt := time.Now()
 		select {
 		case <-q.takenSignals:
+		case <-time.After(slowConsumerWait - q.sampleWait):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		q.sampleSpeed(reader, 0, time.Since(startedAt))
 	}
 	q.size.Add(int64(page.size))
 	select {
 	case q.pages <- page:
+		q.sampleSpeed(reader, page.size, 0)
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func (q *feedQueue) sampleSpeed(reader feedProducer, addedSize int, wait time.Duration) {
+	q.sampleSize, q.sampleWait = q.sampleSize+addedSize, q.sampleWait+wait
+	if isSlow := q.sampleWait >= slowConsumerWait; isSlow || q.sampleSize >= speedSampleSize {
+		q.sampleSize, q.sampleWait = 0, 0
+		reader.ReportConsumerSpeed(isSlow)
 	}
 }
 

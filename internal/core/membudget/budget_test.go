@@ -59,3 +59,27 @@ func TestStalledSharesAdmitOneWaiterPerTimeout(t *testing.T) {
 	require.False(t, second.TryAdmit(1+admissionTimeout))
 	require.True(t, second.TryAdmit(1+2*admissionTimeout))
 }
+
+func TestPinnedSharesLeaveMemoryAndSlotsToOthers(t *testing.T) {
+	budget := New(1000)
+	openShare := func(size int) *Share {
+		share := budget.OpenShare()
+		share.Add(size)
+		return share
+	}
+	first, second, third := openShare(400), openShare(150), openShare(400)
+	require.True(t, first.TryPin())
+	for _, share := range []*Share{second, third} {
+		require.False(t, share.TryPin())
+		share.Add(1 - share.size)
+		share.SetSlow(true)
+		require.False(t, share.TryPin(), "it would grow to its earlier size")
+	}
+	fast := openShare(100)
+	require.True(t, fast.CanGrow(350), "the largest share that is not pinned must be able to finish")
+	require.True(t, openShare(1).TryAdmit(1))
+	require.False(t, openShare(0).TryAdmit(1), "the memory that is not pinned has two slots")
+	first.SetPinned(false)
+	require.True(t, second.TryPin())
+	require.False(t, third.TryPin())
+}

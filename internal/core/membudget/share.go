@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// maxActiveCount is the number of non-empty shares up to which TryAdmit succeeds at once.
+	// maxActiveCount is the number of non-empty shares up to which TryAdmit succeeds at once. Slow ones do not count, and
+	// pinned ones only by their size.
 	maxActiveCount = 4
 	// After admissionTimeout without any admission, one Share is admitted beyond maxActiveCount, because the others may be stalled.
 	admissionTimeout = 10 * time.Second
@@ -20,6 +21,10 @@ type Share struct {
 	budget   *Budget
 	size     int
 	isClosed bool
+	// isSlow and isPinned are the arguments of SetSlow and SetPinned.
+	isSlow, isPinned bool
+	// refusedSize is the highest size at a failed TryPin since the last SetPinned(false). The owner will grow to it again.
+	refusedSize int
 	// refusedSince is the time of the first failed TryAdmit since the last admission of any Share, or zero.
 	refusedSince time.Duration
 }
@@ -77,6 +82,9 @@ func (s *Share) GetTargetSize() int {
 	defer s.budget.mutex.Unlock()
 	totalTarget := int(s.budget.capacity / 2)
 	othersSize, activeCount := s.measureActiveShares()
+	if s.isPinned { // It shrinks slowly, so it leaves memory to those that wait.
+		activeCount = max(len(s.budget.shares), 1)
+	}
 	freeSize := int(s.budget.capacity-s.budget.usedSize.Load()) + s.size
 	return max(min(totalTarget/activeCount, totalTarget-othersSize, freeSize), 0)
 }
@@ -100,7 +108,18 @@ func (s *Share) TryAdmit(now time.Duration) bool {
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
 	s.refusedSince = cmp.Or(s.refusedSince, now)
-	if _, activeCount := s.measureActiveShares(); activeCount > maxActiveCount && now-s.refusedSince < admissionTimeout {
+	activeCount, pinnedSize, totalLimit := 0, 0, int(s.budget.capacity/4*3)
+	for _, share := range s.budget.shares {
+		switch {
+		case share.isPinned:
+			pinnedSize += max(share.size, share.refusedSize)
+		case share != s && share.size > 0 && !share.isSlow:
+			activeCount++
+		}
+	}
+	// The slots divide the memory that is not pinned, and each keeps about its size.
+	isSlotFree := activeCount == 0 || activeCount*totalLimit+totalLimit/2 <= maxActiveCount*(totalLimit-pinnedSize)
+	if !isSlotFree && now-s.refusedSince < admissionTimeout {
 		return false
 	}
 	for _, share := range s.budget.shares {
@@ -109,8 +128,53 @@ func (s *Share) TryAdmit(now time.Duration) bool {
 	return true
 }
 
+// SetSlow says whether the owner mostly waits for its consumer. No other Share then waits for it in TryAdmit.
+func (s *Share) SetSlow(isSlow bool) {
+	if s == nil {
+		return
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	s.isSlow = isSlow
+}
+
+// SetPinned says whether the owner cannot release its memory until a slow consumer has finished.
+func (s *Share) SetPinned(isPinned bool) {
+	if s == nil {
+		return
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	if s.isPinned = isPinned; !isPinned {
+		s.refusedSize = 0
+	}
+}
+
+// TryPin is SetPinned(true) if the pinned shares then have at most half of the Budget, or s is the only one. Otherwise the
+// owner should release its memory and call TryPin again.
+func (s *Share) TryPin() bool {
+	if s == nil {
+		return true
+	}
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	size, othersSize := max(s.size, s.refusedSize), 0
+	for _, share := range s.budget.shares {
+		if share != s && share.isPinned {
+			othersSize += max(share.size, share.refusedSize)
+		}
+	}
+	if othersSize > 0 && othersSize+size > int(s.budget.capacity/2) {
+		s.refusedSize = size
+		return false
+	}
+	s.isPinned = true
+	return true
+}
+
 // CanGrow reports whether the owner may allocate size more bytes. The largest Share has a higher limit, so that
-// it finishes its work and releases its memory when the shares wait for each other.
+// it finishes its work and releases its memory when the shares wait for each other. A pinned one releases nothing soon, so
+// the largest of the others has that limit too.
 func (s *Share) CanGrow(size int) bool {
 	if s == nil {
 		return true
@@ -119,7 +183,7 @@ func (s *Share) CanGrow(size int) bool {
 	defer s.budget.mutex.Unlock()
 	totalSize, totalLimit := size, s.budget.capacity/8*7
 	for _, share := range s.budget.shares {
-		if totalSize += share.size; share.size > s.size {
+		if totalSize += share.size; share.size > s.size && (s.isPinned || !share.isPinned) {
 			totalLimit = s.budget.capacity / 4 * 3
 		}
 	}

@@ -39,6 +39,8 @@ type testCluster struct {
 	t        *testing.T
 	router   *router.Router
 	topology *topology.Topology
+	// readTimeout ends readFeed.
+	readTimeout time.Duration
 
 	// mutex guards the fields below, and is held during the functions.
 	mutex sync.Mutex
@@ -73,7 +75,7 @@ func runCluster(t *testing.T, test func(*testing.T, *testCluster)) {
 func runClusterWithShards(t *testing.T, shardCount int, test func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, lastEpoch: 1, safeEpoch: base.MaxEpoch - 1, readCounts: map[base.NodeID]int{}, logs: map[base.ShardID][]loggedItem{},
+			t: t, readTimeout: time.Minute, lastEpoch: 1, safeEpoch: base.MaxEpoch - 1, readCounts: map[base.NodeID]int{}, logs: map[base.ShardID][]loggedItem{},
 			topology:   &topology.Topology{ClusterID: 1, Generation: 1, Layouts: slices.Repeat([]topology.Layout{{1, 2, 3, learnerID}}, shardCount)},
 			dialErrors: map[base.NodeID]error{}, connections: map[base.NodeID]net.Conn{},
 			adjustBounds: func(feed.BoundsRequest, *feed.Bounds) {},
@@ -197,13 +199,13 @@ func (n testNode) readShards(query *command.Query) command.Page {
 	return page.MakePage()
 }
 
-// readFeed returns the events up to the first error, or up to a minute without one. observe runs after each Reader.Poll.
+// readFeed returns the events up to the first error, or up to c.readTimeout without one. observe runs after each Reader.Poll.
 func (c *testCluster) readFeed(options Options, observe func(*Reader, []Event)) (events []Event, err error) {
 	wakeups := make(chan struct{}, 1<<10)
 	options.Wake = func() { wakeups <- struct{}{} }
 	reader := New(c.router, options)
 	defer reader.Close()
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); <-wakeups {
+	for deadline := time.Now().Add(c.readTimeout); time.Now().Before(deadline); <-wakeups {
 		polled, err := reader.Poll()
 		if events = append(events, polled...); observe != nil {
 			observe(reader, polled)

@@ -60,6 +60,7 @@ type Reader struct {
 	windowSpan, maxSpan int
 	// isWindowExposed is set once a change of window has been delivered.
 	isWindowExposed bool
+	suspension      suspensionState
 	events          []Event
 	err             error
 }
@@ -115,6 +116,9 @@ func (r *Reader) GetBufferSize() int {
 }
 
 func (r *Reader) advanceFeed() error {
+	if isResumed, err := r.resumeWindow(); !isResumed {
+		return err
+	}
 	if r.window != nil {
 		r.window.bufferSize = r.GetBufferSize()
 	}
@@ -174,6 +178,7 @@ func (r *Reader) discardWindow() {
 	}
 	r.window, r.isWindowExposed, r.memory.blockedSince = nil, false, 0
 	r.memory.setSize(0)
+	r.endSuspension()
 }
 
 // convertRefusal takes a final status of snapshot other than feed.StatusDropped.
@@ -278,11 +283,12 @@ func (r *Reader) deliverChanges() error {
 	if window.advanceLoader(); window.isJoined && len(window.loader.changes) == 0 {
 		return r.finishWindow()
 	}
-	if r.windowSpan > 1 && window.getRetainedSize() > window.bufferSize {
+	if !r.isWindowExposed && r.windowSpan > 1 && window.getRetainedSize() > window.bufferSize {
 		r.maxSpan = max(r.windowSpan/4, 1)
 		r.discardWindow()
 		return nil
 	}
+	r.suspension.hasFilledBuffer = r.suspension.hasFilledBuffer || window.isFull()
 	// With a small buffer, the shards of such a window need many more pages. A few readers at a time finish all sooner.
 	if !r.isWindowExposed && window.isFull() && !r.memory.tryAdmit() {
 		r.discardWindow()
@@ -299,7 +305,7 @@ func (r *Reader) exposeChanges() {
 		r.events = append(r.events, Event{Kind: EventCursor, Cursor: Cursor{Snapshot: r.position}})
 	}
 	r.isPositionDelivered, r.isWindowExposed = true, true
-	changes := r.window.takeChanges()
+	changes := r.filterDeliveredChanges(r.window.takeChanges())
 	r.events = slices.Grow(r.events, len(changes)+2)
 	for _, change := range changes {
 		r.events = append(r.events, Event{Kind: EventChange, Change: change})
