@@ -42,6 +42,8 @@ type Input struct {
 	ArbiterMaxVersion              uint32
 	// HasWaitingMove is set if the admission of a moved store needs an async state.
 	HasWaitingMove bool
+	// NodesAwaitedByFeed are the secondary nodes whose replicas keep the default change feed paused.
+	NodesAwaitedByFeed []base.NodeID
 	// PropagationTime is how long the active state took to become durable on every reachable node, or zero.
 	PropagationTime time.Duration
 	// RoundTripP99 is the leader's round trip to the controllers of each site.

@@ -129,13 +129,24 @@ func (in *Input) listFaults(result *twinkvv1.Status, merged *conditionMap) (reas
 			names = append(names, node.Name)
 		}
 	}
+	if len(names) > 0 {
+		reasons = append(reasons, "not up: "+joinNodeNames(names))
+	}
+	var awaitedNames []string
+	for _, id := range in.NodesAwaitedByFeed {
+		awaitedNames = append(awaitedNames, in.State.Topology.FindNode(id).Name)
+	}
+	if len(awaitedNames) > 0 {
+		reasons = append(reasons, "the default change feed is paused until the replicas of these nodes are current or rebuilt: "+joinNodeNames(awaitedNames))
+	}
+	return reasons
+}
+
+func joinNodeNames(names []string) string {
 	if count := len(names); count > maxNamedNodeCount {
 		names = append(names[:maxNamedNodeCount], fmt.Sprintf("and %d more", count-maxNamedNodeCount))
 	}
-	if len(names) > 0 {
-		reasons = append(reasons, "not up: "+strings.Join(names, ", "))
-	}
-	return reasons
+	return strings.Join(names, ", ")
 }
 
 // findLastBackup ignores the backups before a promotion, which no incremental backup can continue.

@@ -100,6 +100,7 @@ func (t *Tracker) refresh() {
 		}
 	}
 	t.floor.feedEpoch = min(t.findFeedEpoch(), copiedEpoch)
+	t.feedCopies.updateAwaitedNodes(t.sessions.GetNow(), current, progress, t.snapshot.Epoch)
 	t.retainedEpoch = min(t.snapshot.Epoch, t.floor.proposed.Epoch)
 	lacksSecondary := func(layout topology.Layout) bool {
 		return layout[topology.SlotSecondaryVoter] == 0 && layout[topology.SlotLearner] == 0
@@ -228,4 +229,13 @@ func (t *Tracker) AddFloor(node *topology.Node, s *session.Session, directive *c
 func (t *Tracker) GetSnapshot() base.Snapshot {
 	t.refresh()
 	return t.snapshot
+}
+
+// ListNodesAwaitedByFeed returns the secondary nodes whose replicas keep the default change feed paused.
+func (t *Tracker) ListNodesAwaitedByFeed() []base.NodeID {
+	if t.state.Settings.FeedRetention == 0 {
+		return nil
+	}
+	t.refresh()
+	return t.feedCopies.awaitedNodes
 }

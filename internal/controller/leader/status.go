@@ -62,6 +62,7 @@ func (l *Leader) collectStatusInput() *clusterstatus.Input {
 		LongestCatchUpSeconds: l.linkBudget.GetLongestSeconds(),
 		ArbiterHealth:         l.arbiter.DescribeHealth(l.now), IsAsyncBlocked: l.modeMachine.IsAsyncBlocked(),
 		ArbiterMaxVersion: l.arbiter.GetMaxVersion(l.now), HasWaitingMove: l.gate.IsAsyncNeededForMove(), IsPlanOverdue: l.promotion.IsPlanOverdue(),
+		NodesAwaitedByFeed: l.floor.ListNodesAwaitedByFeed(),
 	}
 	if input.IsAsyncBlocked { // An imported shard counts as unfinished until it commits, which needs that switch.
 		input.WaitingFor = l.modeMachine.GetWaitingFor()

@@ -36,6 +36,7 @@ func (h historyHost) CountShards() int          { return len(h.replicas) }
 func (h historyHost) GetStateID() base.StateID  { return h.identity.StateID }
 
 func (h historyHost) GetClusterVersion() version.Version { return h.topology.ClusterVersion }
+func (h historyHost) GetFeedFloor() base.Epoch           { return h.GetResponseGate().GetFeedFloor() }
 
 func (h historyHost) IsDamaged(shard base.ShardID) bool {
 	r := h.findReplica(shard)

@@ -26,6 +26,8 @@ type Host interface {
 	IsInSecondarySite() bool
 	GetStateID() base.StateID
 	GetClusterVersion() version.Version
+	// GetFeedFloor returns the epoch up to which the default change feed may deliver, or zero.
+	GetFeedFloor() base.Epoch
 	// CountShards returns a number above the ID of each shard that has a replica on the node.
 	CountShards() int
 	// IsDamaged reports whether the node has a replica of shard with unreadable records.
@@ -68,7 +70,7 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 	conditions.KeepsAsyncHistory = keepsAsyncHistory(host)
 	oldest := e.UpdateBound(conditions)
 	conditions.Retention = host.GetSettings().FeedRetention
-	oldestInFeed := e.Feed.UpdateBound(conditions, e.secondaryEpoch)
+	oldestInFeed := e.Feed.UpdateBound(conditions, e.findFeedFloor(host))
 	epochs.ExpireSnapshots(min(e.GetOldestRetained(), oldestInFeed))
 	shardCount, isSpaceLow := host.CountShards(), usage.Level >= space.LevelLow
 	stepSize := shardCount
@@ -83,4 +85,12 @@ func (e *Expirer) RunTick(now env.Instant, host Host, epochs *epoch.Machine) {
 			host.ExpireFeed(shard, oldestInFeed)
 		}
 	}
+}
+
+// findFeedFloor returns the epoch at which a consumer may be waiting. No records wait for a secondary site that has no replicas.
+func (e *Expirer) findFeedFloor(host Host) base.Epoch {
+	if e.secondaryEpoch == base.MaxEpoch {
+		return base.MaxEpoch
+	}
+	return min(e.secondaryEpoch, host.GetFeedFloor())
 }

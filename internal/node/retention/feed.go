@@ -14,7 +14,7 @@ const floorSampleCount = 32
 // Feed decides how far back the replicas of a node keep the commit records of the change feed. A consumer waits for the floor,
 // so feed_retention counts from the time at which that has passed a record. The zero value keeps all records.
 type Feed struct {
-	// floors are earlier values of History.secondaryEpoch, oldest first. Each is a lower bound until the next one.
+	// floors are earlier values of the floorEpoch of UpdateBound, oldest first. Each is a lower bound until the next one.
 	floors         []floorSample
 	oldestRetained base.Epoch
 }
@@ -28,7 +28,7 @@ type floorSample struct {
 func (f *Feed) GetOldestRetained() base.Epoch { return f.oldestRetained }
 
 // UpdateBound returns the epoch from which the records must stay. c.Retention is the setting feed_retention, and floorEpoch is
-// the argument of History.SetSecondaryEpoch. Short of disk space, it gives up the records as History does its holds.
+// that at which a consumer may be waiting. Short of disk space, it gives up the records as History does its holds.
 func (f *Feed) UpdateBound(c Conditions, floorEpoch base.Epoch) base.Epoch {
 	if c.Retention == 0 {
 		*f = Feed{}

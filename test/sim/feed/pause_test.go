@@ -1,36 +1,71 @@
 package feed
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
 
-// The promise holds if the feed delivers the change, or if the status names the pause.
-func TestKnownIssueStoppedSecondaryNodePausesFeedUnreported(t *testing.T) {
+// findPauseReason returns the degraded reason that concerns the feed, or "".
+func (f *fixture) findPauseReason() string {
+	reasons := f.GetSummary().GetDegradedReasons()
+	if index := slices.IndexFunc(reasons, func(reason string) bool { return strings.Contains(reason, "feed") }); index >= 0 {
+		return reasons[index]
+	}
+	return ""
+}
+
+func TestStatusNamesNodeThatPausesFeed(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 2}, func(f *fixture) {
 		consumer, learner := f.StartConsumer(Options{}), f.GetLayout(0)[topology.SlotLearner]
+		f.RunFor(15 * time.Second)
+		require.Empty(t, f.findPauseReason())
 		learner.HoldDown()
 		f.RunFor(5 * time.Second)
 		put := f.NewPut(0, 1)
 		f.RunOperations(time.Minute, put)
 		require.Equal(t, base.ModeSync, put.Response.StateID.GetMode())
-		f.RunFor(time.Minute)
-		changeCount, reasons := len(consumer.ListChanges()), strings.Join(f.GetSummary().GetDegradedReasons(), "; ")
-		require.Contains(t, reasons, learner.Spec.Name)
+		f.RunFor(15 * time.Second)
+		require.Empty(t, consumer.ListChanges())
+		require.Regexp(t, ": "+learner.Spec.Name+"$", f.findPauseReason())
 		simtest.Release(learner)
 		f.PollUntil("the change", time.Minute, func() bool { return len(consumer.ListChanges()) == 1 })
-		knownissue.ExpectFailure(t, func(t assert.TestingT) {
-			assert.True(t, changeCount == 1 || strings.Contains(reasons, "feed"), "degraded reasons: %s", reasons)
-		})
+		f.PollUntil("the end of the pause", 5*time.Second, func() bool { return f.findPauseReason() == "" })
 	})
+}
+
+// The restarts make the nodes and the controller leader forget where the feed has paused.
+func TestPauseBeyondRetentionKeepsCursor(t *testing.T) {
+	t.Parallel()
+	for name, hasRestarts := range map[string]bool{"without restarts": false, "with restarts": true} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 2}, func(f *fixture) {
+				consumer, learner := f.StartConsumer(Options{}), f.GetLayout(0)[topology.SlotLearner]
+				f.setRetention(15 * time.Second)
+				learner.HoldDown()
+				f.RunFor(5 * time.Second)
+				f.RunOperations(time.Minute, f.NewPut(0, 1), f.NewPut(1, 1))
+				if hasRestarts {
+					simtest.CutPowerOfAll(f.Processes)
+					simtest.StartAllExcept(f.Cluster, learner)
+				}
+				f.RunFor(100 * time.Second)
+				require.Empty(t, consumer.ListChanges())
+				require.Contains(t, f.findPauseReason(), learner.Spec.Name)
+				simtest.Release(learner)
+				f.WaitUntilSettled()
+				consumer.CheckCompleteness()
+				require.Len(t, consumer.ListChanges(), 2)
+				f.waitUntilRecordsExpire()
+			})
+		})
+	}
 }
