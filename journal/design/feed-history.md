@@ -13,17 +13,18 @@ Version 5 used the epoch of the oldest intent, so the question was where to swit
 | Everywhere | A change that is read before and after the upgrade gets two IDs |
 | Where a replica learns the cluster version | The replicas learn it at different entries |
 | At an epoch that the controller chooses at the upgrade | A node without controllers serves later epochs before it knows the setting |
-| At the first generation that begins at version 6 (chosen) | An upgraded cluster has the old IDs until its first promotion, so a forced recovery before that can still reuse one |
+| At the first generation that begins at version 6 (chosen) | An upgraded cluster has the old IDs until its first promotion, so a forced recovery before that needs its own switch |
 
 The settings have that epoch, and a node serves a generation only with its settings. A cluster that is created at version 6 has the new IDs from the start.
 A start from copies of all disks repeats terms, epochs and indexes, and so IDs. It ends every later cursor.
 
-Both remain open (`TestKnownIssueStartFromCopiedDisksReusesChangeID`). These ways out were examined by reading, and not built:
-
-| Case | Way out | Problem |
+| Case | Way out | Result |
 |---|---|---|
-| A forced recovery | Switch a shard's IDs at its forced entry | The entry does not say which cluster version wrote it, so a change after a recovery of version 5 would get two IDs |
-| Copied disks | Add the leader's time or a random number to each record and ID | Only that can separate two starts from the same bytes. It needs a new page format, and a Go client of version 5 would compute other IDs |
+| A forced recovery | Switch a shard's IDs at any forced entry | Not built. The entry did not say which cluster version wrote it, so a change after a recovery of version 5 would get two IDs |
+| A forced recovery | Switch them at a forced entry that has an annotation of version 6 (chosen) | All replicas agree, and no change before the entry stays readable ([the bug](../bugs/recovery-after-upgrade-reuses-change-id.md)) |
+| Copied disks | Add the leader's time or a random number to each record and ID | Not built. Only that can separate two starts from the same bytes. It needs a new page format, and a Go client of version 5 would compute other IDs |
+
+The last case remains open (`TestKnownIssueStartFromCopiedDisksReusesChangeID`).
 
 ## Cursors
 
@@ -56,6 +57,9 @@ The floor advances with one secondary replica while the other is down, so a prom
 | The feed waits for both replicas of each shard, and the controller leader remembers each shard's epoch (chosen) | It pauses while a secondary node is down, and lags by the duration of one move |
 
 A promotion can still take a change back if a shard has lost both secondary replicas together with the primary site. No copy of the change is left then, and a feed cannot wait for more than all replicas.
+
+The pause was examined again, and stays. With one node down, a change has one secondary copy, and the feed could advance only if no promotion without that copy were permitted. That is the first option above.
+The pause is now [reported, and expires no cursor](../bugs/feed-pause-unreported-and-expires-cursor.md).
 
 ## Not done
 

@@ -38,7 +38,7 @@ type Header struct {
 	ResetID     command.JobID
 	ResetPrefix []byte
 	// SettledEpoch is at most the CommitEpoch of every record from this one on in the log. In a ShardPage it only serves the
-	// ID of the change, and equals CommitEpoch from topology.Settings.FeedVersion6Epoch on.
+	// ID of the change, and equals CommitEpoch from topology.Settings.FeedVersion6Epoch on, and after a forced recovery at version.V6.
 	SettledEpoch base.Epoch
 }
 

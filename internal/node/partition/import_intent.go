@@ -6,6 +6,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
 // importIntentKey names the record of the last import that replaced a replica. A node commits one import at a time.
@@ -43,7 +44,7 @@ func (i *importIntent) createReplica(p *Partition) {
 	state, _ := p.store.GetShardState(i.shard)
 	p.installReplica(i.shard, i.id, raft.InitialState{Applied: state.Applied}, func(group *raft.Group) {
 		group.RaiseEpoch(i.minEpoch)
-		group.ForceConfig(i.term, i.config, nil, i.commands...)
+		group.ForceConfig(i.term, i.config, lineage.MakeRecoveryAnnotation(i.term, p.topology), i.commands...)
 	})
 }
 

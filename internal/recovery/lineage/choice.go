@@ -9,6 +9,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/protocol/raft"
+	"github.com/puvela/twinkv/internal/storage/feedlog"
 )
 
 const (
@@ -137,8 +138,19 @@ func (c *Choice) ForceGroup(group *raft.Group, cluster *topology.Topology) error
 		if cluster.ClusterVersion < version.V5 { // An earlier release has chosen the plan, and may run on the partner.
 			commands = append(commands, annotation)
 		}
+	} else {
+		annotation = MakeRecoveryAnnotation(term, cluster)
 	}
 	group.RaiseEpoch(c.MinEpoch)
 	group.ForceConfig(term, config, annotation, append(commands, ListPromotionCommands(group.GetLastID().Term, cluster)...)...)
 	return nil
+}
+
+// MakeRecoveryAnnotation returns the annotation of a configuration that is forced with term and starts no removal, or nil.
+// cluster is nil while the node has no topology.
+func MakeRecoveryAnnotation(term base.Term, cluster *topology.Topology) []byte {
+	if cluster == nil || cluster.ClusterVersion < version.V6 || term.GetRecoveryNumber() == ComputeFirstRecoveryNumber(cluster.Generation) {
+		return nil
+	}
+	return []byte(feedlog.RecoveryAnnotation)
 }

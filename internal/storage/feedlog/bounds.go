@@ -13,7 +13,13 @@ type Bounds struct {
 	start, lastEpoch base.Epoch
 	// lostEpoch is that of the last forced recovery or salvage.
 	lostEpoch base.Epoch
+	// hasCommitEpochIDs is set from the first forced recovery at version.V6 on.
+	hasCommitEpochIDs bool
 }
+
+// RecoveryAnnotation is that of the forced configuration of a recovery at version.V6 that is no promotion. All replicas
+// therefore call UseCommitEpochIDs at the same entry, whichever cluster version they know.
+const RecoveryAnnotation = "\x06"
 
 // GetStart returns the epoch from which the items are complete. lastCommandEpoch is that of the last applied command.
 func (b *Bounds) GetStart(lastCommandEpoch base.Epoch) base.Epoch {
@@ -53,18 +59,35 @@ func (b *Bounds) ExpireItems(oldest base.Epoch) {
 // MarkLoss says that the shard may have lost entries of the snapshots up to epoch.
 func (b *Bounds) MarkLoss(epoch base.Epoch) { b.lostEpoch = max(b.lostEpoch, epoch) }
 
+// UseCommitEpochIDs makes a Scanner derive each ID from the epoch of its entry, which no lost entry has had. It must
+// accompany MarkLoss, so that no change that has had another ID stays readable.
+func (b *Bounds) UseCommitEpochIDs() { b.hasCommitEpochIDs = true }
+
 // HasLossAfter reports whether the shard may have lost an entry that the snapshot with epoch has, or that follows it.
 func (b *Bounds) HasLossAfter(epoch base.Epoch) bool { return epoch <= b.lostEpoch }
 
 // boundsTag starts the encoding. It is no valid epoch, and differs from the other tags in the record of a shard.
 const boundsTag = 4 * uint64(base.MaxEpoch)
 
+// The flags follow boundsTag. commitEpochIDsFlag exists from version.V6 on.
+const (
+	recordingFlag = 1 << iota
+	commitEpochIDsFlag
+)
+
 // AppendTo appends nothing for the zero value. Any other exists from version.V5 on.
 func (b *Bounds) AppendTo(buffer []byte) []byte {
 	if *b == (Bounds{}) {
 		return buffer
 	}
-	buffer = codec.AppendBool(codec.AppendUvarint(buffer, boundsTag), b.isRecording)
+	var flags byte
+	if b.isRecording {
+		flags |= recordingFlag
+	}
+	if b.hasCommitEpochIDs {
+		flags |= commitEpochIDsFlag
+	}
+	buffer = append(codec.AppendUvarint(buffer, boundsTag), flags)
 	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, b.start), b.lastEpoch), b.lostEpoch)
 }
 
@@ -75,5 +98,12 @@ func ReadBounds(reader *codec.Reader) Bounds {
 		return Bounds{}
 	}
 	*reader = lookahead
-	return Bounds{isRecording: reader.ReadBool(), start: base.ReadEpoch(reader), lastEpoch: base.ReadEpoch(reader), lostEpoch: base.ReadEpoch(reader)}
+	flags := reader.ReadUint8()
+	if flags&^(recordingFlag|commitEpochIDsFlag) != 0 {
+		reader.Fail()
+	}
+	return Bounds{
+		isRecording: flags&recordingFlag != 0, hasCommitEpochIDs: flags&commitEpochIDsFlag != 0,
+		start: base.ReadEpoch(reader), lastEpoch: base.ReadEpoch(reader), lostEpoch: base.ReadEpoch(reader),
+	}
 }

@@ -21,6 +21,8 @@ type Scanner struct {
 	remainingSize int
 	// version6Epoch is topology.Settings.FeedVersion6Epoch.
 	version6Epoch base.Epoch
+	// hasCommitEpochIDs is that of the Bounds of the current shard.
+	hasCommitEpochIDs bool
 
 	// items has those of all shards so far.
 	items []byte
@@ -40,7 +42,8 @@ func (s *Scanner) BeginPage(request *feed.ReadRequest, pageSize int, version6Epo
 func (s *Scanner) IsFull() bool { return s.remainingSize <= 0 }
 
 // ReadShard returns the items from start on. The replica must have every entry of the snapshot To, and no intent in it.
-func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, start feed.Position) (page feed.ShardPage, _ error) {
+func (s *Scanner) ReadShard(reader engine.Reader, keyspace Keyspace, bounds Bounds, start feed.Position) (page feed.ShardPage, _ error) {
+	s.hasCommitEpochIDs = bounds.hasCommitEpochIDs
 	if start.Epoch < s.From.Epoch {
 		start = feed.Position{Epoch: s.From.Epoch}
 	}
@@ -115,7 +118,7 @@ func (s *Scanner) appendItem(item *feed.Item) {
 		item.Header.RequestID = nil
 	}
 	// The ID of a change has SettledEpoch, which an open intent keeps equal in two histories. Earlier changes keep their IDs.
-	if s.version6Epoch != 0 && item.Header.CommitEpoch >= s.version6Epoch {
+	if s.hasCommitEpochIDs || s.version6Epoch != 0 && item.Header.CommitEpoch >= s.version6Epoch {
 		item.Header.SettledEpoch = item.Header.CommitEpoch
 	}
 	size := len(s.items)

@@ -33,7 +33,7 @@ func TestSumExcludesReappliedDeltaAfterWindow(t *testing.T) {
 
 	var scanner Scanner
 	scanner.BeginPage(&feed.ReadRequest{Window: window}, 1<<10, 0)
-	page, err := scanner.ReadShard(database, Keyspace{}, feed.Position{})
+	page, err := scanner.ReadShard(database, Keyspace{}, bounds, feed.Position{})
 	require.NoError(t, err)
 	var reader feed.ShardReader
 	require.NoError(t, reader.AddPage(window, &page, 0))

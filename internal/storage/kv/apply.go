@@ -56,7 +56,7 @@ func (b *Batch) Apply(shard base.ShardID, entries []raft.Entry, results []comman
 		if entry.Kind == raft.EntryConfig && entry.Term.GetRecoveryNumber() != handle.Applied.Term.GetRecoveryNumber() {
 			handle.RecoveredEpoch = b.epoch                                       // Only raft.Group.ForceConfig starts a term with a configuration.
 			if entry.Term.GetRecoveryNumber()%base.RecoveriesPerGeneration != 0 { // After a promotion, the settings tell which cursors continue.
-				b.markFeedLoss(handle, b.epoch)
+				b.markFeedRecovery(handle, entry)
 			}
 			if undo, isUndo := FindRemovalStart(entry); isUndo && !handle.Applied.IsLogOnly {
 				handle.removals.StartRemoval(undo)

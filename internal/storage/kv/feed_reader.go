@@ -21,6 +21,7 @@ type feedSource struct {
 	// index is that of its FeedRead.
 	index            int
 	keyspace         feedlog.Keyspace
+	bounds           feedlog.Bounds
 	replacementCount uint32
 }
 
@@ -33,7 +34,7 @@ func (s *Store) ReadFeed(scanner *feedlog.Scanner, reads []FeedRead, page feed.P
 		if status := &page[index].Status; *status == feed.StatusOK {
 			record := s.getCommitted(read.Shard)
 			if *status = record.checkFeedRead(scanner, read); *status == feed.StatusOK && record.Feed.HasItemsFrom(scanner.From.Epoch) {
-				sources = append(sources, feedSource{index, record.getFeedKeyspace(), record.replacementCount})
+				sources = append(sources, feedSource{index, record.getFeedKeyspace(), record.Feed, record.replacementCount})
 			}
 		}
 	}
@@ -48,7 +49,7 @@ func (s *Store) ReadFeed(scanner *feedlog.Scanner, reads []FeedRead, page feed.P
 }
 
 func (s *Store) scanFeed(reader engine.Reader, scanner *feedlog.Scanner, read FeedRead, source feedSource) (feed.ShardPage, error) {
-	page, err := scanner.ReadShard(reader, source.keyspace, read.Position)
+	page, err := scanner.ReadShard(reader, source.keyspace, source.bounds, read.Position)
 	if errors.Is(s.damage.observeError(read.Shard, err), ErrCorrupt) {
 		return feed.ShardPage{Status: feed.StatusUnavailable}, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
 	"github.com/puvela/twinkv/internal/core/transaction"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/feedlog"
 	"github.com/puvela/twinkv/internal/storage/schema"
@@ -41,6 +42,15 @@ func (b *Batch) ExpireFeed(shard base.ShardID, oldest base.Epoch) {
 func (b *Batch) markFeedLoss(handle *shardHandle, epoch base.Epoch) {
 	if b.store.hasVersion5.Load() {
 		handle.Feed.MarkLoss(epoch)
+	}
+}
+
+// markFeedRecovery takes the forced configuration of a recovery that is no promotion.
+func (b *Batch) markFeedRecovery(handle *shardHandle, entry *raft.Entry) {
+	b.markFeedLoss(handle, b.epoch)
+	if string(entry.DecodeAnnotation()) == feedlog.RecoveryAnnotation {
+		handle.Feed.MarkLoss(b.epoch) // The store may not know the cluster version yet.
+		handle.Feed.UseCommitEpochIDs()
 	}
 }
 

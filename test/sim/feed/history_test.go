@@ -11,6 +11,8 @@ import (
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/net/feedreader"
@@ -131,32 +133,110 @@ func (f *fixture) submitPuts(name string) {
 	}
 }
 
+// callWhen polls condition while the script continues, and then calls action once.
+func (f *fixture) callWhen(condition func() bool, action func()) {
+	if condition() {
+		action()
+		return
+	}
+	f.Schedule(100*time.Microsecond, func() { f.callWhen(condition, action) })
+}
+
+// hasRecoveredLeader reports whether a forced replica leads shard 0, and has committed its log.
+func (f *fixture) hasRecoveredLeader() bool {
+	leader := f.FindLeader(0)
+	if leader == nil {
+		return false
+	}
+	last := leader.GetGroup(0).GetLastID()
+	return last.Term.GetRecoveryNumber() > 0 && leader.GetGroup(0).GetCommitIndex() >= last.Index
+}
+
+// submitTransferUntilPrepared returns once the secondary voter of shard 0 has the prepare of a transfer whose home is shard 1.
+func (f *fixture) submitTransferUntilPrepared() {
+	credit := command.Write{Key: append(f.GetKeyPrefix(1), "note"...), Value: []byte("1")}
+	transfer := command.Command{RequestID: []byte("transfer"), Writes: []command.Write{credit, f.MakePut("note", 10)}}
+	voter := f.GetLayout(0)[2]
+	lastIndex := voter.GetGroup(0).GetLastID().Index
+	f.FindLeader(1).SubmitRequest(command.Request{Shard: 1, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true}, func(*command.Response) {})
+	f.WaitUntil("the prepare in the secondary site", time.Second, func() bool { return voter.GetGroup(0).GetLastID().Index > lastIndex })
+}
+
 // The intent of the transfer is open in both sites while they write different puts at the same indexes.
 func TestPromotionReusesNoChangeID(t *testing.T) {
 	runSchedule(t, sim.Options{NodeCount: 2, ShardCount: 2}, func(f *fixture) {
 		consumer := f.StartConsumer(Options{IncludesSingleSite: true, MayBePartial: func() bool { return true }})
-		credit := command.Write{Key: append(f.GetKeyPrefix(1), "note"...), Value: []byte("1")}
-		transfer := command.Command{RequestID: []byte("transfer"), Writes: []command.Write{credit, f.MakePut("note", 10)}}
-		voter := f.GetLayout(0)[2]
-		lastIndex := voter.GetGroup(0).GetLastID().Index
-		f.FindLeader(1).SubmitRequest(command.Request{Shard: 1, Command: command.AppendCommand(nil, &transfer), IsMultiTag: true}, func(*command.Response) {})
-		f.WaitUntil("the prepare in the secondary site", time.Second, func() bool { return voter.GetGroup(0).GetLastID().Index > lastIndex })
+		f.submitTransferUntilPrepared()
 		f.Network.CutLink()
 		f.submitPuts("dropped")
 		f.WaitUntil("the changes of the outage", time.Minute, func() bool { return len(consumer.ListChanges()) >= 20 })
-
-		var submitAfterPromotion func()
-		submitAfterPromotion = func() {
-			if leader := f.FindLeader(0); leader == nil || leader.Spec.Site != simtest.West || leader.GetGroup(0).GetCommitIndex() < leader.GetGroup(0).GetLastID().Index {
-				f.Schedule(100*time.Microsecond, submitAfterPromotion)
-				return
-			}
-			f.submitPuts("promoted")
-		}
-		submitAfterPromotion()
+		f.callWhen(f.hasRecoveredLeader, func() { f.submitPuts("promoted") })
 		f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{KeepsAllWrites: true, ConfirmDataLoss: sim.ClusterName})
 		consumer.CheckCompleteness()
 		require.Equal(t, base.Generation(2), consumer.GetSnapshot().Generation)
 		require.GreaterOrEqual(t, len(consumer.ListChanges()), 20)
 	})
+}
+
+// The cluster has had no promotion since its upgrade. The intent of the transfer is open while the lost replicas and the
+// recovered one write different puts at the same indexes. The Observer fails if two requests have one change ID.
+func TestForcedRecoveryAfterUpgradeReusesNoChangeID(t *testing.T) {
+	options := sim.Options{NodeCount: 4, ShardCount: 2, Versions: version.Range{Min: version.GetSupported().Min, Max: version.V5}}
+	runSchedule(t, options, func(f *fixture) {
+		for _, p := range f.Processes {
+			p.Kill()
+			p.Versions = version.GetSupported()
+			p.Start()
+			f.RunFor(2 * time.Second)
+			f.WaitUntilSettled()
+		}
+		f.RunAdmin(&twinkvv1.FinalizeUpgradeRequest{})
+		f.RunFor(2 * time.Second)
+		consumerOptions := expectError(feedreader.ErrLost)
+		consumerOptions.IncludesSingleSite, consumerOptions.MayBePartial = true, func() bool { return true }
+		consumer, layout := f.StartConsumer(consumerOptions), f.GetLayout(0)
+		f.submitTransferUntilPrepared()
+		heal := f.Network.CutLink()
+		f.submitPuts("lost")
+		f.WaitUntil("the changes of the outage", time.Minute, func() bool { return len(consumer.ListChanges()) >= 20 })
+		deadNodes := simtest.HoldDownNodes(layout[:2]...)
+		heal()
+		f.RunFor(5 * time.Second)
+
+		var start base.Snapshot
+		f.callWhen(f.hasRecoveredLeader, func() {
+			request := command.Request{Shard: command.CoordinatorShard, Query: command.Query{Kind: command.QueryCreateSnapshot}}
+			f.FindLeader(0).SubmitRequest(request, func(*command.Response) {})
+			survivor := layout[topology.SlotSecondaryVoter]
+			f.callWhen(func() bool {
+				start = survivor.GetNode().GetSnapshotCatalog().GetNewest()
+				recoveredEpoch := survivor.GetShardState(0).RecoveredEpoch
+				return recoveredEpoch != 0 && start.Epoch > recoveredEpoch && f.FindLeader(0) != nil
+			}, func() { f.submitPuts("recovered") })
+		})
+		simtest.RecoverShards(f.Cluster, t, deadNodes)
+		f.RunFor(5 * time.Second)
+		for _, change := range f.readChanges(consumer.client, start, 20) {
+			f.checkChangeID(change)
+		}
+	})
+}
+
+// readChanges returns at least count changes after start, including those of a single site.
+func (f *fixture) readChanges(client *sim.RoutedClient, start base.Snapshot, count int) (changes []*feedreader.Change) {
+	reader := feedreader.New(client.Router, feedreader.Options{Start: feedreader.Cursor{Snapshot: start}, IncludesSingleSite: true, Wake: func() {}})
+	defer reader.Close()
+	f.PollUntil("the changes", time.Minute, func() bool {
+		events, err := reader.Poll()
+		if err != nil {
+			f.Failf("feed: %v", err)
+		}
+		for _, event := range events {
+			if event.Change != nil {
+				changes = append(changes, event.Change)
+			}
+		}
+		return len(changes) >= count
+	})
+	return changes
 }
