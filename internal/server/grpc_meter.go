@@ -424,6 +424,8 @@ func meterUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo
 		address = call.connection.LocalAddr()
 		ctx, cancel = inputage.LimitContext(inputage.AnnotateContext(ctx, address), address)
 		defer cancel()
+	} else if call.mayOverdraw(info.FullMethod) {
+		ctx = membudget.AllowOverdraft(ctx, operatorOverdraftSize)
 	}
 	response, err := handler(ctx, request)
 	if address != nil && call.meter.isDrained(address, err != nil) {

@@ -119,6 +119,25 @@ func TestUnreadResponsesOfEveryMethodAreBounded(t *testing.T) {
 	}
 }
 
+// Without TLS, the caller is an operator.
+func TestOnlyOperatorCallReservesBeyondFullMemory(t *testing.T) {
+	for method, expected := range map[string]bool{twinkvv1.Admin_ListShards_FullMethodName: true, twinkvv1.KV_Scan_FullMethodName: false} {
+		connection := &meteredConnection{memory: membudget.New(0), streams: makeOpenStreams()}
+		connection.streams.scanReceived(makeOpenStream())
+		ctx := peer.NewContext(t.Context(), &peer.Peer{Addr: meteredAddress{connection: connection}})
+		call, err := (&callMeter{}).admitCall(ctx, &tap.Info{FullMethodName: method})
+		require.NoError(t, err)
+		_, err = meterUnaryCall(call, &twinkvv1.GetRequest{}, &grpc.UnaryServerInfo{FullMethod: method}, func(ctx context.Context, _ any) (any, error) {
+			memory := membudget.NewReservation(ctx)
+			defer memory.ReleaseAll()
+			require.False(t, memory.TryAdd(operatorOverdraftSize+1))
+			require.Equal(t, expected, memory.TryAdd(operatorOverdraftSize), method)
+			return &twinkvv1.Status{}, nil
+		})
+		require.NoError(t, err)
+	}
+}
+
 func TestResponseBufferIsNearItsSize(t *testing.T) {
 	for size := 4 << 10; size < maxMessageSize; size += size / 7 {
 		require.LessOrEqual(t, cap(*mem.DefaultBufferPool().Get(size)), size+size/4+8<<10)

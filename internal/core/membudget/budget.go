@@ -34,11 +34,20 @@ func GetBudget(ctx context.Context) *Budget {
 	return budget
 }
 
+type overdraftKey struct{}
+
+// AllowOverdraft returns a context whose reservations may exceed the capacity by size bytes.
+func AllowOverdraft(ctx context.Context, size int64) context.Context {
+	return context.WithValue(ctx, overdraftKey{}, size)
+}
+
 // TryAcquire charges size bytes if they are free, and reports whether they were.
-func (b *Budget) TryAcquire(size int64) bool {
+func (b *Budget) TryAcquire(size int64) bool { return b.tryAcquireWithOverdraft(size, 0) }
+
+func (b *Budget) tryAcquireWithOverdraft(size, maxOverdraft int64) bool {
 	for b != nil {
 		usedSize := b.usedSize.Load()
-		if usedSize+size > b.capacity {
+		if usedSize+size > b.capacity+maxOverdraft {
 			return false
 		}
 		if b.usedSize.CompareAndSwap(usedSize, usedSize+size) {
@@ -71,10 +80,18 @@ func (b *Budget) GetOverdraft() int64 { return max(b.usedSize.Load()-b.capacity,
 // Reservation is the memory of one request. It is safe for concurrent use.
 type Reservation struct {
 	Budget *Budget
+	// maxOverdraft is the size of AllowOverdraft, or zero.
+	maxOverdraft int64
 
 	mutex sync.Mutex
 	// size is charged once it exceeds UnreservedSize.
 	size int64
+}
+
+// NewReservation returns an empty Reservation with the Budget and the overdraft of ctx.
+func NewReservation(ctx context.Context) *Reservation {
+	maxOverdraft, _ := ctx.Value(overdraftKey{}).(int64)
+	return &Reservation{Budget: GetBudget(ctx), maxOverdraft: maxOverdraft}
 }
 
 func computeCharge(size int64) int64 {
@@ -91,7 +108,7 @@ func (r *Reservation) TryAdd(size int64) bool {
 	switch increase := computeCharge(r.size+size) - computeCharge(r.size); {
 	case increase < 0:
 		r.Budget.Release(-increase)
-	case increase > 0 && !r.Budget.TryAcquire(increase):
+	case increase > 0 && !r.Budget.tryAcquireWithOverdraft(increase, r.maxOverdraft):
 		return false
 	}
 	r.size += size

@@ -27,7 +27,7 @@ import (
 const (
 	// responseTimeout is how long a node may be silent before the call moves to another.
 	responseTimeout = 15 * time.Second
-	// Each read of a shard that times out doubles that time up to maxReadTimeout: a node is silent while it sorts changes.
+	// Each read of a shard that times out doubles that time up to maxReadTimeout: a node of cluster version 5 is silent while it sorts changes.
 	maxReadTimeout = 4 * time.Minute
 	// snapshotPropagationTimeout is how long reads of a new snapshot wait for the secondary site to hold it.
 	snapshotPropagationTimeout = 2 * time.Second

@@ -29,6 +29,9 @@ import (
 // maxExportCount bounds the exports that one node runs at once, and so its open views. Further ones wait.
 const maxExportCount = 8
 
+// exportHeartbeatInterval is well below the time for which a backup or a revert waits for a response.
+const exportHeartbeatInterval = 3 * time.Second
+
 // filePageSize is the size, before compression, at which an adminpb.FilePage ends.
 const filePageSize = 512 << 10
 
@@ -154,6 +157,7 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 	memory := membudget.GetBudget(stream.Context()).OpenShare()
 	defer memory.Close()
 	view.SetMemory(memory)
+	view.SetProgressReport(makeHeartbeatSender(stream.Send))
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	export := &shardExport{
@@ -173,6 +177,18 @@ func (s *backupService) runExport(request *adminpb.CopyShardRequest, stream expo
 		return status.Errorf(codes.Unavailable, "copy shard=%d: %v", request.Target.Shard, err)
 	}
 	return stream.Send(&adminpb.CopyShardResponse{Items: export.items, Summary: &export.summary})
+}
+
+// makeHeartbeatSender returns a function that sends an empty response once for each exportHeartbeatInterval in which it is
+// called. A caller moves to another replica after a silence, and a hung disk must still cause one.
+func makeHeartbeatSender(send func(*adminpb.CopyShardResponse) error) func() {
+	sentAt := time.Now()
+	return func() {
+		if time.Since(sentAt) >= exportHeartbeatInterval {
+			_ = send(&adminpb.CopyShardResponse{}) // The next page or the summary fails too.
+			sentAt = time.Now()
+		}
+	}
 }
 
 // openView returns a view of the target shard that holds snapshot. The caller closes it.

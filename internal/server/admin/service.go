@@ -38,7 +38,7 @@ func estimateListSize(request *twinkvv1.ListShardsRequest, shardCount int) int64
 func (s *Service) ListShards(
 	ctx context.Context, request *twinkvv1.ListShardsRequest,
 ) (*twinkvv1.ListShardsResponse, error) {
-	memory := membudget.Reservation{Budget: membudget.GetBudget(ctx)}
+	memory := membudget.NewReservation(ctx)
 	defer memory.ReleaseAll()
 	if current := s.node.GetTopology(); current != nil && !memory.TryAdd(estimateListSize(request, len(current.Layouts))) {
 		return nil, status.Errorf(codes.ResourceExhausted, "no buffer memory is free for a list of shard count=%d", len(current.Layouts))

@@ -58,7 +58,7 @@ func (s *Image) QueryAt(epoch base.Epoch, query *command.Query) (command.Page, e
 func (s *Image) IterateDifferences(origin, target base.Epoch, prefix []byte) iter.Seq2[command.Item, error] {
 	return func(yield func(command.Item, error) bool) {
 		record := s.record.includePreUndoHistory(min(origin, target), max(origin, target))
-		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, s.memory, func(item command.Item) bool { return yield(item, nil) })
+		err := pastReader{s.view, record, target}.visitDifferences(origin, prefix, s.memory, &s.progress, func(item command.Item) bool { return yield(item, nil) })
 		if err != nil {
 			yield(command.Item{}, s.damage.observeError(s.record.Shard, err))
 		}
@@ -158,19 +158,20 @@ func (p pastReader) scanReplacedValues(prefix, start, last []byte, limits comman
 }
 
 // visitDifferences implements Image.IterateDifferences with the target p.epoch. visit owns its argument.
-func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, memory *membudget.Share, visit func(command.Item) bool) error {
+func (p pastReader) visitDifferences(origin base.Epoch, prefix []byte, memory *membudget.Share, progress *scanProgress, visit func(command.Item) bool) error {
 	return visitSortedChanges(memory, func(add func([]byte, base.Epoch)) error {
-		return p.scanChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix, func(key []byte) { add(key, 0) })
+		return p.scanChangedKeys(min(origin, p.epoch), max(origin, p.epoch), prefix, progress, func(key []byte) { add(key, 0) })
 	}, func(changed keyEpoch) (bool, error) {
+		progress.countChange()
 		item, err := p.getItem([]byte(changed.key))
 		return err == nil && visit(item), err
 	})
 }
 
 // scanChangedKeys visits each key with prefix that may differ between the snapshots first and end, at least once.
-func (p pastReader) scanChangedKeys(first, end base.Epoch, prefix []byte, visit func([]byte)) error {
+func (p pastReader) scanChangedKeys(first, end base.Epoch, prefix []byte, progress *scanProgress, visit func([]byte)) error {
 	err := p.scanChanges(first, end, func(c change) {
-		if bytes.HasPrefix(c.key, prefix) {
+		if progress.countChange(); bytes.HasPrefix(c.key, prefix) {
 			visit(c.key)
 		}
 	})

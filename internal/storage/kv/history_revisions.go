@@ -51,7 +51,10 @@ func (s *Image) visitRevisions(first, end base.Epoch, visit func(Revision) bool)
 	}
 	needsMore := true
 	err := visitSortedChanges(s.memory, func(add func([]byte, base.Epoch)) error {
-		return pastReader{s.view, &s.record, end}.scanRevisedKeys(first, add)
+		return pastReader{s.view, &s.record, end}.scanRevisedKeys(first, func(key []byte, epoch base.Epoch) {
+			s.progress.countChange()
+			add(key, epoch)
+		})
 	}, func(next keyEpoch) (_ bool, err error) {
 		needsMore, err = visitPending(next)
 		return needsMore, err

@@ -66,6 +66,27 @@ type changeSorter struct {
 // SetMemory makes s charge the buffers of IterateRevisions, IterateDifferences and FindSplitKey to memory.
 func (s *Image) SetMemory(memory *membudget.Share) { s.memory = memory }
 
+// progressStep is the number of changes between two calls of the function of SetProgressReport.
+const progressStep = 256
+
+// scanProgress counts the changes that the scans of an Image have read.
+type scanProgress struct {
+	report      func()
+	changeCount int
+}
+
+// SetProgressReport makes IterateRevisions, IterateDifferences and FindSplitKey call report while they advance, also without a result.
+func (s *Image) SetProgressReport(report func()) { s.progress.report = report }
+
+func (p *scanProgress) countChange() {
+	if p.report == nil {
+		return
+	}
+	if p.changeCount++; p.changeCount%progressStep == 0 {
+		p.report()
+	}
+}
+
 // visitSortedChanges passes each distinct change of scan to visit in order, until that returns false or an error. Each
 // call of scan must add the same changes.
 func visitSortedChanges(memory *membudget.Share, scan func(add func([]byte, base.Epoch)) error, visit func(keyEpoch) (bool, error)) error {

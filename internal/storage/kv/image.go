@@ -32,6 +32,7 @@ type Image struct {
 	estimatedSize int64
 	damage        *damageSet
 	memory        *membudget.Share
+	progress      scanProgress
 }
 
 // OpenImage captures the committed state of shard. Damage fails only the reads of the Image.

@@ -65,6 +65,7 @@ func (s *Image) FindSplitKey(first, end base.Epoch, prefix []byte) (splitKey []b
 	}
 	splitKey, err = findSplitKey(s.memory, prefix, func(visit func([]byte, base.Epoch)) error {
 		return pastReader{s.view, s.record.includePreUndoHistory(first, end), end}.scanChanges(first, end, func(c change) {
+			s.progress.countChange()
 			if visit(c.key, c.epoch); c.isReapplied || mayBeRewound(c) {
 				visit(c.key, base.MaxEpoch)
 			}

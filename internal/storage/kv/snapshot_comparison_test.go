@@ -57,6 +57,32 @@ func TestSplitKeyOfLargeShardNeedsAtMostTwoScans(t *testing.T) {
 	}
 }
 
+func TestScansOfChangesReportProgressWithoutResult(t *testing.T) {
+	shard := newPromotedShard(t)
+	shard.store.RaiseVersion(version.V4)
+	shard.epoch++
+	for index := range 4 * progressStep {
+		shard.applyCommand(command.AppendCommand(nil, &command.Command{Writes: []command.Write{{Key: fmt.Append(nil, "other", index)}}}))
+	}
+	image, err := shard.store.OpenView(0)
+	require.NoError(t, err)
+	defer image.Close()
+	reportCount := 0
+	image.SetProgressReport(func() { reportCount++ })
+	splitKey, err := image.FindSplitKey(shard.epoch, shard.epoch+1, []byte("prefix"))
+	require.NoError(t, err)
+	require.Nil(t, splitKey)
+	require.Equal(t, 4, reportCount)
+	for item, err := range image.IterateDifferences(shard.epoch+1, shard.epoch, []byte("prefix")) {
+		require.Fail(t, "no key has the prefix", "key=%q error=%v", item.Key, err)
+	}
+	require.Equal(t, 8, reportCount)
+	for _, err := range image.IterateRevisions(shard.epoch, shard.epoch+1) {
+		require.NoError(t, err)
+	}
+	require.GreaterOrEqual(t, reportCount, 12)
+}
+
 func TestPartialEpochsOfReapplication(t *testing.T) {
 	shard := newPromotedShard(t)
 	shard.store.RaiseVersion(version.V4)
