@@ -55,7 +55,7 @@ Stalled consumers hold memory too, so one waiter starts after each 10 s without 
 | Shares, without the retained values of delivered changes | 2 finished in 60 s, with 621 MiB. One feed alone took 4 s, and four took 14 s |
 | That, with admission (chosen) | All finished in 32 s with 634 MiB, and in a second run in 31 s with 701 MiB |
 
-The documented 552 MiB is still missed. The live heap was 364 MB, of which the readers had about half. The collector's limit assumes 64 MiB outside the cache and the buffers, but the write buffers alone had that much. The peak of 701 MiB had a live heap of only 298 MB, and is unexplained. With 30,000 transfers, all 16 finished in 6 s, with 630 MiB.
+That missed the documented 552 MiB, until the node [limited the runtime](../bugs/feeds-after-large-writes-exceed-node-memory.md). The live heap was 364 MB, of which the readers had about half. The collector's limit assumes 64 MiB outside the cache and the buffers, but the write buffers alone had that much. The peak of 701 MiB had a live heap of only 298 MB, and is unexplained. With 30,000 transfers, all 16 finished in 6 s, with 630 MiB.
 
 On 6,000 shards, the command line read three backlogs three times with each binary, alternately, on a loaded machine. Its CPU time in seconds:
 
@@ -64,6 +64,19 @@ On 6,000 shards, the command line read three backlogs three times with each bina
 | 212,000 puts of 256 bytes | 0.73, 0.71, 0.76 | 0.67, 0.65, 0.65 |
 | 99,000 changes of transfers | 1.54, 1.56, 1.54 | 1.67, 1.51, 1.64 |
 | 37,000 puts of 8,000 bytes | 1.15, 0.95, 1.10 | 1.09, 1.04, 1.09 |
+
+### Slow consumers
+
+A slow consumer holds its part of such a window for minutes, and it has that part before its first change shows its speed.
+
+| Option | Result |
+|---|---|
+| Only omit slow consumers from the slots | Not run. Fourteen parts of 11 to 16 MB fill the three quarters that all shares may have |
+| End a slow feed as `overloaded` when another lacks memory | Not built. Consumers that reconnect would end each other, and 16 moderately slow ones would fail where they had finished |
+| Slow consumers *pin* at most half of the budget. A further one keeps only the IDs that it has delivered, waits, and reads the window again (chosen) | Two fast feeds took 21 and 22 s, where they had not finished in 130 s |
+
+With four slots beside the pinned half, the readers of a test with 32 MiB waited for each other until they failed. A higher limit for the largest of them did not help by itself. The slots now divide the memory that is not pinned.
+A window is not suspended after 65,536 changes, so a consumer that becomes slow later pins its memory beyond that half. Slow consumers that start together with a fast one still delay it by a few seconds each.
 
 ## Replicas
 
