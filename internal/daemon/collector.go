@@ -30,9 +30,6 @@ const (
 	runtimeMemorySize      = 448 << 20
 	minRuntimeHeadroom     = 16 << 20
 	runtimeHeadroomDivisor = 16
-	// The budget has replicaMemorySize for each replica above includedReplicaCount.
-	includedReplicaCount = 10_000
-	replicaMemorySize    = 4 << 10
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -47,9 +44,9 @@ const (
 )
 
 // startCollectorTuning sets the headroom after every collection, and starts the early ones, unless the operator has set GOGC.
-func startCollectorTuning(sizes heapSizes) {
+func startCollectorTuning(cacheSize int64, usesBuffers func() bool) {
 	if os.Getenv("GOGC") == "" {
-		tuneCollector(sizes)
+		tuneCollector(heapSizes{cacheSize, usesBuffers})
 		go runEarlyCollections()
 	}
 }
@@ -64,8 +61,6 @@ func readRuntimeMetric(name string) int64 {
 type heapSizes struct {
 	cacheSize   int64
 	usesBuffers func() bool
-	// countReplicas is called only while usesBuffers holds.
-	countReplicas func() int
 }
 
 // collectorTuning applies until the next collection.
@@ -76,7 +71,7 @@ func (s heapSizes) computeTuning(liveSize int64) collectorTuning {
 	if !s.usesBuffers() {
 		return collectorTuning{headroom, math.MaxInt64}
 	}
-	limit := computeMemoryLimit(liveSize, measureRuntimeOverhead(), s.cacheSize, s.countReplicas())
+	limit := computeMemoryLimit(liveSize, measureRuntimeOverhead(), s.cacheSize)
 	return collectorTuning{min(headroom, computeBudgetedHeadroom(liveSize, s.cacheSize)), limit}
 }
 
@@ -96,13 +91,13 @@ func computeBudgetedHeadroom(liveSize, cacheSize int64) int64 {
 }
 
 // computeMemoryLimit returns the soft limit of the runtime. Unlike the headroom, it covers the free pages that the runtime has not
-// returned, and a live size that grows during a collection. A live size beyond the budget, as during an overload, has no limit.
-func computeMemoryLimit(liveSize, overheadSize, cacheSize int64, replicaCount int) int64 {
-	variableSize := cacheSize + cacheSize/heapHeadroomDivisor + int64(max(replicaCount-includedReplicaCount, 0))*replicaMemorySize
-	if liveSize > variableSize+budgetedHeapSize {
+// returned, and a live size that grows during a collection. A live size beyond the budget, as with many replicas, has no limit.
+func computeMemoryLimit(liveSize, overheadSize, cacheSize int64) int64 {
+	cacheBudget := cacheSize + cacheSize/heapHeadroomDivisor
+	if liveSize > cacheBudget+budgetedHeapSize {
 		return math.MaxInt64
 	}
-	return max(variableSize+runtimeMemorySize, overheadSize+liveSize+minRuntimeHeadroom+liveSize/runtimeHeadroomDivisor)
+	return max(cacheBudget+runtimeMemorySize, overheadSize+liveSize+minRuntimeHeadroom+liveSize/runtimeHeadroomDivisor)
 }
 
 // measureRuntimeOverhead returns the size of the stacks and the metadata, which count towards the limit.

@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 )
 
 func TestHeapHeadroomFollowsLiveSize(t *testing.T) {
 	t.Setenv("GOGC", "")
-	startCollectorTuning(heapSizes{usesBuffers: func() bool { return false }})
+	startCollectorTuning(0, func() bool { return false })
 	for _, size := range []int{8 << 20, 1 << 30, 64 << 20} {
 		live := make([]byte, size)
 		require.Eventually(t, func() bool {
@@ -45,21 +48,29 @@ func TestFullCacheAndBuffersLeaveRoomOutsideHeap(t *testing.T) {
 // liveSize is from the heap profile of a node whose feeds read a large window. Half of it is outside the buffer memory.
 func TestMemoryLimitKeepsFeedsAfterLargeWritesWithinBudget(t *testing.T) {
 	const cacheSize, liveSize, overheadSize, executableSize = 32 << 20, 364 << 20, 64 << 20, 64 << 20
-	require.LessOrEqual(t, computeMemoryLimit(liveSize, overheadSize, cacheSize, 1500)+executableSize, int64(cacheSize*5/4+512<<20))
+	require.LessOrEqual(t, computeMemoryLimit(liveSize, overheadSize, cacheSize)+executableSize, int64(cacheSize*5/4+512<<20))
 }
 
 func TestMemoryLimitLeavesHeadroomAtAnyLiveSize(t *testing.T) {
 	for _, cacheSize := range []int64{16 << 20, 1 << 30, 8 << 30} {
 		for liveSize := int64(minLiveHeapSize); liveSize < 32<<30; liveSize += liveSize / 10 {
-			require.Greater(t, computeMemoryLimit(liveSize, liveSize/20, cacheSize, 0), liveSize+liveSize/20+liveSize/runtimeHeadroomDivisor)
+			require.Greater(t, computeMemoryLimit(liveSize, liveSize/20, cacheSize), liveSize+liveSize/20+liveSize/runtimeHeadroomDivisor)
 		}
 	}
 }
 
 func TestMemoryLimitAppliesOnlyWhileBuffersAreUsed(t *testing.T) {
-	countReplicas := func() int { return 100_000 }
-	require.EqualValues(t, runtimeMemorySize+90_000*4<<10, heapSizes{0, func() bool { return true }, countReplicas}.computeTuning(100<<20).memoryLimit)
-	require.EqualValues(t, math.MaxInt64, heapSizes{0, func() bool { return false }, countReplicas}.computeTuning(100<<20).memoryLimit)
+	require.EqualValues(t, runtimeMemorySize, heapSizes{0, func() bool { return true }}.computeTuning(100<<20).memoryLimit)
+	require.EqualValues(t, math.MaxInt64, heapSizes{0, func() bool { return false }}.computeTuning(100<<20).memoryLimit)
+}
+
+// liveSize is the highest measured one of a node with 100,000 replicas, plus the usual limit of the feeds' shares.
+func TestKnownIssueFeedsBesideManyReplicasExceedNodeMemory(t *testing.T) {
+	const cacheSize, liveSize, nonHeapSize, replicaBudget = 64 << 20, (525 + 192) << 20, 128 << 20, 90_000 * 4 << 10
+	heapSize := min(liveSize+computeBudgetedHeadroom(liveSize, cacheSize), computeMemoryLimit(liveSize, 0, cacheSize))
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.LessOrEqual(t, heapSize+nonHeapSize, int64(cacheSize*5/4+512<<20+replicaBudget))
+	})
 }
 
 func TestEarlyCollectionRequiresUncollectedAllocations(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/fdlimit"
@@ -37,29 +36,9 @@ const (
 // leaderships and votes to its peers.
 func RunNode(ctx context.Context, process *Process) error {
 	process.memory = server.NewBudget()
-	startCollectorTuning(heapSizes{process.Self.CacheSize, process.memory.IsInUse, process.countReplicas})
+	startCollectorTuning(process.Self.CacheSize, process.memory.IsInUse)
 	raiseProcessorCount()
 	return process.runWithRebuild(ctx, node.ErrRebuildRequired, process.makeNodeServer(process.serveNode))
-}
-
-// countReplicas returns the number of the layouts that name the storage node. It is safe on any goroutine.
-func (p *Process) countReplicas() (count int) {
-	machine := p.openNode.Load()
-	if machine == nil || machine.GetTopology() == nil {
-		return 0
-	}
-	current := machine.GetTopology()
-	for index := range current.Nodes {
-		if current.Nodes[index].Name != p.Self.Name {
-			continue
-		}
-		for shard := range current.Layouts {
-			if slices.Contains(current.Layouts[shard][:], current.Nodes[index].ID) {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // makeNodeServer asks for the store to be reopened after damage has left an entry partly applied. Only that shard is then repaired.
@@ -122,8 +101,6 @@ func (p *Process) serveNode(ctx context.Context, machineLoop *loop.Loop, storePa
 		return err
 	}
 	defer machine.Close()
-	p.openNode.Store(machine)
-	defer p.openNode.Store(nil)
 	if err := p.claimStore(machineLoop, storePath); err != nil {
 		return err
 	}

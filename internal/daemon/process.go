@@ -3,14 +3,12 @@ package daemon
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/puvela/twinkv/internal/config"
 	"github.com/puvela/twinkv/internal/core/membudget"
 	"github.com/puvela/twinkv/internal/daemon/loop"
 	"github.com/puvela/twinkv/internal/net/security"
 	"github.com/puvela/twinkv/internal/net/transport"
-	"github.com/puvela/twinkv/internal/node"
 	"github.com/puvela/twinkv/internal/server"
 	"github.com/puvela/twinkv/internal/server/metrics"
 	"github.com/puvela/twinkv/internal/storage/kv"
@@ -28,8 +26,6 @@ type Process struct {
 	partialEntries kv.PartialEntries
 	// memory is the buffer memory of a storage node.
 	memory *membudget.Budget
-	// openNode is nil unless the store of a storage node is open.
-	openNode atomic.Pointer[node.Node]
 }
 
 // startMonitoring serves the HTTP address of a process that has no server.Server.

@@ -9,7 +9,7 @@ import (
 
 // RunProxy runs a proxy until ctx ends. It sets options.Gatherer, options.Observer and options.HandleFailure.
 func RunProxy(ctx context.Context, options server.ProxyOptions) error {
-	startCollectorTuning(heapSizes{usesBuffers: func() bool { return false }})
+	startCollectorTuning(0, func() bool { return false })
 	limitProcessorCount()
 	options.Gatherer, options.Observer = metrics.NewProxyRegistry(options.Client)
 	serveContext, stop := context.WithCancelCause(ctx)
