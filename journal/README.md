@@ -189,3 +189,4 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Where the time goes on 60 machines](runs/where-the-time-goes.md)
 - [Where the time goes in cluster version 6](runs/where-the-time-goes-version-6.md)
 - [What the fixes of cluster version 6 cost](runs/version-6-costs.md)
+- [The memory budget at larger sizes](runs/memory-budget-at-larger-sizes.md)

@@ -29,8 +29,8 @@ var (
 // Cursor is a position in the feed.
 type Cursor struct {
 	Snapshot base.Snapshot
-	// Safe is the snapshot of the last earlier cursor that no promotion takes back. It is zero if that holds for Snapshot
-	// itself, or for no cursor since the start.
+	// Safe is the snapshot of the last earlier cursor that no promotion takes back, or that of the start if there is none.
+	// It is zero if no promotion takes Snapshot back, or if that is the start.
 	Safe base.Snapshot
 }
 

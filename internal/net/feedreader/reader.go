@@ -201,7 +201,7 @@ func (r *Reader) handleBounds(bounds *feed.Bounds) error {
 		return nil
 	}
 	if bounds.Status == feed.StatusDropped {
-		return r.rollBack()
+		return r.rollBack(bounds.GetKeptSnapshot())
 	}
 	if bounds.Status != feed.StatusOK {
 		return convertRefusal(bounds.Status, r.position)
@@ -218,8 +218,8 @@ func (r *Reader) handleBounds(bounds *feed.Bounds) error {
 }
 
 // rollBack follows a promotion that has not kept position.
-func (r *Reader) rollBack() error {
-	safe := Cursor{Snapshot: r.rollbacks.safe}
+func (r *Reader) rollBack(kept base.Snapshot) error {
+	safe := Cursor{Snapshot: r.rollbacks.findTarget(kept)}
 	if !r.options.IncludesSingleSite || safe.Snapshot.IsZero() || safe.Snapshot == r.position {
 		return fmt.Errorf("%w: a promotion may have dropped writes of its snapshot=%s", ErrLost, r.position)
 	}

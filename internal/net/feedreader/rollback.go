@@ -1,13 +1,19 @@
 package feedreader
 
-import "github.com/puvela/twinkv/internal/core/base"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/puvela/twinkv/internal/core/base"
+)
 
 // maxUnsafeCount bounds the snapshots of a rollbackTracker. Omitting one only moves a rollback further back.
 const maxUnsafeCount = 1024
 
 // rollbackTracker finds the last delivered cursor that no promotion takes back.
 type rollbackTracker struct {
-	// safe is the snapshot of that cursor, or zero. unsafe are those of later ones, oldest first.
+	// safe is the snapshot of that cursor, or that of the start while there is none, because a promotion can still keep the start.
+	// unsafe are those of the cursors above safeEpoch, oldest first.
 	safe   base.Snapshot
 	unsafe []base.Snapshot
 	// safeEpoch is the last feed.Bounds.SafeEpoch.
@@ -15,7 +21,7 @@ type rollbackTracker struct {
 }
 
 func makeRollbackTracker(start Cursor) rollbackTracker {
-	return rollbackTracker{safe: start.Safe, unsafe: []base.Snapshot{start.Snapshot}}
+	return rollbackTracker{safe: cmp.Or(start.Safe, start.Snapshot), unsafe: []base.Snapshot{start.Snapshot}}
 }
 
 func (t *rollbackTracker) setSafeEpoch(epoch base.Epoch) {
@@ -23,6 +29,16 @@ func (t *rollbackTracker) setSafeEpoch(epoch base.Epoch) {
 	for len(t.unsafe) > 0 && t.unsafe[0].Epoch <= epoch {
 		t.safe, t.unsafe = t.unsafe[0], t.unsafe[1:]
 	}
+}
+
+// findTarget returns the last known cursor that a promotion may have kept. kept is feed.Bounds.GetKeptSnapshot, and can be zero.
+func (t *rollbackTracker) findTarget(kept base.Snapshot) base.Snapshot {
+	for _, snapshot := range slices.Backward(t.unsafe) {
+		if snapshot.Generation == kept.Generation && snapshot.Epoch <= kept.Epoch {
+			return snapshot
+		}
+	}
+	return t.safe
 }
 
 // addCursor returns the cursor of the next delivered snapshot.

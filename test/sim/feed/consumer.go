@@ -57,13 +57,14 @@ func (o *Observer) StartConsumer(options Options) *Consumer {
 	c := &Consumer{Options: options, observer: o, cluster: o.cluster, client: o.cluster.NewRoutedClient()}
 	c.loadLaterSnapshot()
 	c.cluster.WaitUntil("the first cursor below the floor", catchUpTimeout, func() bool {
-		return len(c.checkpoints) > 1 && c.checkpoints[len(c.checkpoints)-1].isSafe(options.IncludesSingleSite)
+		return len(c.checkpoints) > 1 && c.isSafe(c.checkpoints[len(c.checkpoints)-1])
 	})
 	return c
 }
 
-func (p *checkpoint) isSafe(includesSingleSite bool) bool {
-	return !includesSingleSite || !p.cursor.Safe.IsZero()
+// isSafe reports whether p shows that the floor has passed the start, which is its Safe until then.
+func (c *Consumer) isSafe(p *checkpoint) bool {
+	return !c.IncludesSingleSite || !p.cursor.Safe.IsZero() && p.cursor.Safe != c.checkpoints[0].cursor.Snapshot
 }
 
 // GetSnapshot returns that of the last cursor, or the zero value.
@@ -103,7 +104,7 @@ func (c *Consumer) Stop() {
 	}
 	c.reader.Close()
 	c.reader = nil
-	if count := len(c.checkpoints); count > 8 && c.checkpoints[count-3].isSafe(c.IncludesSingleSite) {
+	if count := len(c.checkpoints); count > 8 && c.isSafe(c.checkpoints[count-3]) {
 		c.checkpoints = c.checkpoints[:count-c.cluster.Random.IntN(3)]
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
 )
@@ -65,6 +66,45 @@ func TestPauseBeyondRetentionKeepsCursor(t *testing.T) {
 				consumer.CheckCompleteness()
 				require.Len(t, consumer.ListChanges(), 2)
 				f.waitUntilRecordsExpire()
+			})
+		})
+	}
+}
+
+// No cursor is below the feed's floor while a secondary node is down. A consumer that reconnects knows only its last cursor.
+func TestSingleSiteFeedSurvivesPromotionWithoutSecondaryNode(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ startsEarlier, reconnects bool }{
+		"later start": {}, "later start and reconnect": {false, true}, "earlier start": {true, false}, "earlier start and reconnect": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, sim.Options{NodeCount: 3, ShardCount: 1}, func(f *fixture) {
+				consumer := &Consumer{Options: Options{IncludesSingleSite: true}, observer: f.Observer, cluster: f.Cluster, client: f.NewRoutedClient()}
+				f.setRetention(15 * time.Second)
+				if test.startsEarlier {
+					consumer.loadLaterSnapshot()
+					f.RunFor(10 * time.Second)
+				}
+				f.GetLayout(0)[topology.SlotLearner].HoldDown()
+				f.RunFor(5 * time.Second)
+				if !test.startsEarlier {
+					consumer.loadLaterSnapshot()
+				}
+				f.RunFor(5 * time.Second)
+				f.CommitTransaction(f.MakePut("note", 100))
+				f.RunFor(30 * time.Second)
+				f.Network.CutLink()
+				last := consumer.GetSnapshot()
+				f.WaitUntil("cursors that the promotion drops", time.Minute, func() bool { return consumer.GetSnapshot().Epoch > last.Epoch+5 })
+				if test.reconnects {
+					consumer.Stop()
+				}
+				f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+				consumer.Start()
+				f.WaitUntil("the rollback", time.Minute, func() bool { return consumer.RollbackCount > 0 })
+				require.Equal(t, !test.reconnects, consumer.GetSnapshot().Epoch+10 > last.Epoch, "snapshot=%s", consumer.GetSnapshot())
+				consumer.CheckCompleteness()
+				require.Len(t, consumer.ListChanges(), 1)
 			})
 		})
 	}

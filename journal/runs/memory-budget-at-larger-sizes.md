@@ -1,0 +1,1 @@
+# The memory budget at larger sizes
