@@ -73,7 +73,7 @@ A slow consumer holds its part of such a window for minutes, and it has that par
 |---|---|
 | Only omit slow consumers from the slots | Not run. Fourteen parts of 11 to 16 MB fill the three quarters that all shares may have |
 | End a slow feed as `overloaded` when another lacks memory | Not built. Consumers that reconnect would end each other, and 16 moderately slow ones would fail where they had finished |
-| Slow consumers *pin* at most half of the budget. A further one keeps only the IDs that it has delivered, waits, and reads the window again (chosen) | Two fast feeds took 21 and 22 s, where they had not finished in 130 s |
+| Slow consumers *pin* at most half of the budget. A further one keeps only the IDs that it has delivered, waits, and reads the window again (chosen) | Two fast feeds took [11 to 28 s](../runs/memory-budget-at-larger-sizes.md), where they had not finished in 130 s |
 
 With four slots beside the pinned half, the readers of a test with 32 MiB waited for each other until they failed. A higher limit for the largest of them did not help by itself. The slots now divide the memory that is not pinned.
 A window is not suspended after 65,536 changes, so a consumer that becomes slow later pins its memory beyond that half. Slow consumers that start together with a fast one still delay it by a few seconds each.
