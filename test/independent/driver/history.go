@@ -137,7 +137,7 @@ func (h *history) readKeys() {
 	step := record.RecoveryStep{Kind: record.StepRead}
 	h.repeatUntilSuccess(func(ctx context.Context) error {
 		step.Items = map[string]record.RecoveryItem{}
-		for page, err := range h.store.ScanPages(ctx, client.ScanOptions{Prefix: []byte(h.prefix), Unordered: true}) {
+		for page, err := range h.store.ScanPages(ctx, client.ScanOptions{Prefix: []byte(h.prefix)}) {
 			if err != nil {
 				return err
 			}
