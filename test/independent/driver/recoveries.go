@@ -13,8 +13,12 @@ import (
 	"github.com/puvela/twinkv/test/independent/record"
 )
 
-// conflictExitCode is that of "dr reconcile apply" if it has listed a conflict.
-const conflictExitCode = 5
+const (
+	// conflictExitCode is that of "dr reconcile apply" if it has listed a conflict.
+	conflictExitCode = 5
+	// concurrencyFlag lets a backup, a restore or a revert visit 20,000 loaded shards within commandTimeout.
+	concurrencyFlag = "--concurrency=256"
+)
 
 type conflict struct {
 	ID        string `json:"id"`
@@ -170,7 +174,7 @@ func (h *history) rewindPrefix(createSavepoint func() (arguments []string)) {
 	requests = append(requests, h.sendWrites(h.makePut(historyGroupCount, "a"), h.makeAddition(historyGroupCount)))
 	h.readKeys()
 	// The command cannot know that no transaction has keys both inside and outside the prefix.
-	h.runCommand(append(arguments, "--prefix", h.prefix, "--allow-partial-transactions")...)
+	h.runCommand(append(arguments, "--prefix", h.prefix, "--allow-partial-transactions", concurrencyFlag)...)
 	h.addStep(record.RecoveryStep{Kind: record.StepRewind, Prefix: h.prefix})
 	h.retryAndRead(requests)
 }
@@ -190,9 +194,9 @@ func (h *history) restorePrefix() {
 	h.checkError(err)
 	full, incremental := filepath.Join(directory, "full"), filepath.Join(directory, "incremental")
 	h.fillGroups()
-	h.runCommand("backup", full)
+	h.runCommand("backup", full, concurrencyFlag)
 	h.rewindPrefix(func() []string {
-		h.runCommand("backup", incremental, "--incremental-from", full)
+		h.runCommand("backup", incremental, "--incremental-from", full, concurrencyFlag)
 		return []string{"restore", full, incremental, "--overwrite", "--delete-extra-keys"}
 	})
 	h.checkError(os.RemoveAll(directory))
