@@ -22,6 +22,6 @@
 
 **Cost.** One record for each write that returns to a shard with diverged entries, and up to two for each put of a dropped resolution. No client's write does more work.
 
-**Limit.** The export of a dropped multi-tag resolution lacks the position of its parts, so the shard cannot tell whether it preceded the retry's transaction. That stays open as `possibly_applied` (`TestKnownIssueErasedRetryStaysPossiblyApplied`).
+**Later changes.** The export of a dropped multi-tag resolution now [has the position of its parts](dropped-resolution-erases-later-put.md), and the earlier write of case 3 [is a conflict](apply-adds-to-diverged-put.md).
 
 **Test.** `TestErasedRetryIsRepairedAfterSecondPromotion`, `TestResolutionKeepsDivergedExecution` and `TestDivergedReplacementIsListedAfterEarlierWrite`. `TestRandomResolutionsAroundRetries` now also drops a random range of its steps in a second promotion.

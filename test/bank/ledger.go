@@ -122,6 +122,8 @@ type Answer struct {
 	StateID uint64 `json:"state_id,omitempty"`
 	// IsInBothSites is set on an acknowledgment that every promotion must keep.
 	IsInBothSites bool `json:"is_in_both_sites,omitempty"`
+	// IsReplayed is set if the result is known to be that of another call.
+	IsReplayed bool `json:"is_replayed,omitempty"`
 	// MayBeRevived is set on a rejection that a promotion may contradict.
 	MayBeRevived bool `json:"may_be_revived,omitempty"`
 	// FailedIndex is that of the Condition or the Write that a rejection names.

@@ -306,7 +306,7 @@ func (r *bankRequest) recordAnswer(call *bank.Call, response *command.Response) 
 		return
 	}
 	call.Answer = bank.Answer{
-		End: c.now, Outcome: bankOutcomes[result.Status], StateID: uint64(response.StateID),
+		End: c.now, Outcome: bankOutcomes[result.Status], StateID: uint64(response.StateID), IsReplayed: result.Replayed,
 		MayBeRevived:  response.MayBeRevived || result.HasAbortedAttempt && !response.BothSites,
 		IsInBothSites: response.BothSites || r.request.RequireBothSites || response.StateID.GetMode() == base.ModeSync,
 		FailedIndex:   result.FailedCondition, Counters: result.Counters.ListValues(),

@@ -228,6 +228,6 @@ func explainUnknownValues(resolved []reconcile.ResolvedItem) string {
 	if !slices.ContainsFunc(resolved, func(item reconcile.ResolvedItem) bool { return item.Outcome == reconcile.OutcomeValueUnknown }) {
 		return ""
 	}
-	return fmt.Sprintf("; %s means that data from before cluster version 6 does not tell whether the transaction deleted a key after its put, or which ttl an addition had, "+
-		"so nothing of it is written: repeat the transaction in the application, and --discard it", reconcile.OutcomeValueUnknown)
+	return fmt.Sprintf("; %s means that data from before cluster version 6 does not tell whether the transaction deleted a key after its put, which ttl an addition had, "+
+		"or its order among the other conflicts, so nothing of it is written: repeat the transaction in the application, and --discard it", reconcile.OutcomeValueUnknown)
 }

@@ -140,6 +140,27 @@ func SetTTLMarks(writes, marks []ExportedWrite) {
 	}
 }
 
+// SetOriginalPosition gives position to each of writes that is no condition.
+func SetOriginalPosition(writes []ExportedWrite, position base.Version) {
+	for index := range writes {
+		if !writes[index].IsCondition {
+			writes[index].OriginalPosition = position
+		}
+	}
+}
+
+// FindOriginalPosition returns the position of write, which belongs to r, in the generation of r.GetID. It is zero if that is unknown.
+func (r *Reapplication) FindOriginalPosition(write *ExportedWrite) base.Version {
+	switch id := r.GetID(); {
+	case !r.IsMultiTag():
+		return id.Version
+	case id.Generation < r.Generation:
+		return write.OriginalPosition
+	default:
+		return write.Version
+	}
+}
+
 // ReappliedPart is what one shard prepares when an exported multi-tag transaction is executed again.
 type ReappliedPart struct {
 	Shard base.ShardID

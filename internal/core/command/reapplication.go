@@ -41,6 +41,9 @@ type ExportedWrite struct {
 	Write
 	// Version is the one that its acknowledgment carried.
 	Version base.Version
+	// OriginalPosition belongs to a part of a multi-tag transaction that is exported again. It is the Version that the part had in the
+	// generation of its TransactionID, or zero if version.V5 has put it back.
+	OriginalPosition base.Version
 	// IsUpdate is set if the transaction may depend on a value that the key had.
 	IsUpdate bool
 	// IsCondition is set if the transaction does not write Key, but had a condition on it. Key then has the conflicts of a
@@ -125,6 +128,9 @@ const (
 	ReapplyBlockPart
 	// ReapplyExpireCounter removes the first value with a ttl that had expired before a part added to its key in the old site.
 	ReapplyExpireCounter
+	// ReapplyMarkReplacements is a dry run with the puts and deletes of a command. If a diverged entry has executed that, the earlier
+	// transactions of those keys become conflicts. It needs version.V6.
+	ReapplyMarkReplacements
 )
 
 // TransactionID identifies an exported transaction within its shard, also in the exports of later promotions.
@@ -182,6 +188,8 @@ type Reapplication struct {
 	Reverted RevertedVersions
 	// ReceiptEpochs belongs to a part of a multi-tag transaction. It is the PastEpochs of the request, which only the home has.
 	ReceiptEpochs PastEpochs
+	// OriginalPosition is that field of the writes of a part, which the header of an intent omits.
+	OriginalPosition base.Version
 	// Resolution belongs to ReapplyForce and ReapplyDiscard, and to a transaction with IsDroppedDiscard.
 	Resolution Resolution
 	// OverridesRejection belongs to ReapplyForce. It is set if the operator has seen the conflict as StatusRequestIDReused.
@@ -303,7 +311,7 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 		buffer = codec.AppendUvarint(buffer, r.Part.Fingerprint)
 	}
 	if !r.IsVersion5 {
-		buffer = codec.AppendBytes(buffer, r.ReceiptEpochs)
+		buffer = codec.AppendUvarint(codec.AppendBytes(buffer, r.ReceiptEpochs), r.OriginalPosition)
 	}
 	for _, version := range r.listVersions() {
 		buffer = codec.AppendUvarint(buffer, *version)
@@ -331,7 +339,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if format != reapplicationFormat && format != version5ReapplicationFormat {
 		return readLegacyReapplication(reader, format)
 	}
-	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyExpireCounter))), IsVersion5: format == version5ReapplicationFormat}
+	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyMarkReplacements))), IsVersion5: format == version5ReapplicationFormat}
 	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
@@ -340,7 +348,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() || r.IsDroppedDiscard() {
 		r.Resolution, r.OverridesRejection = ReadResolution(reader), reader.ReadBool()
 	}
-	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable {
+	if r.WithheldStatus == StatusApplied || r.WithheldStatus == StatusApplicable || r.Action == ReapplyMarkReplacements && (r.IsVersion5 || !r.IsDryRun) {
 		reader.Fail()
 	}
 	r.OriginalSequence, r.Rank, r.Part = reader.ReadUvarint(), int(reader.ReadBounded(math.MaxInt32)), readExportedPart(reader)
@@ -348,7 +356,7 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		r.Part.Fingerprint = reader.ReadUvarint()
 	}
 	if !r.IsVersion5 {
-		r.ReceiptEpochs = ReadPastEpochs(reader)
+		r.ReceiptEpochs, r.OriginalPosition = ReadPastEpochs(reader), base.Version(reader.ReadUvarint())
 	}
 	for _, version := range r.listVersions() {
 		*version = base.Version(reader.ReadUvarint())
@@ -391,9 +399,10 @@ const (
 	_
 	overwrittenBit
 	valueUnknownBit
+	originalPositionBit
 )
 
-// appendDependencies appends the fields from IsUpdate to SumOrigin, except for the kind of a condition.
+// appendDependencies appends the fields from OriginalPosition to SumOrigin, except for the kind of a condition.
 func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
 	flags := uint64(w.ExpiryOrigin) * expiryOriginBit
 	if w.IsUpdate {
@@ -409,20 +418,31 @@ func (w *ExportedWrite) appendDependencies(buffer []byte) []byte {
 		flags |= valueUnknownBit
 	}
 	if w.Delta == nil && w.SumOrigin.Version != 0 {
-		return codec.AppendBool(codec.AppendUvarint(codec.AppendUvarint(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
+		return codec.AppendBool(codec.AppendUvarint(w.appendFlags(buffer, flags|sumOriginBit), w.SumOrigin.Version), w.SumOrigin.WasAbsent)
 	}
 	if w.Delta == nil {
-		return codec.AppendUvarint(buffer, flags)
+		return w.appendFlags(buffer, flags)
 	}
 	if w.IsCommutative {
 		flags |= commutativeBit
 	}
-	buffer = codec.AppendUint64(codec.AppendUvarint(buffer, flags|deltaBit), uint64(w.Delta.Amount))
+	buffer = codec.AppendUint64(w.appendFlags(buffer, flags|deltaBit), uint64(w.Delta.Amount))
 	return codec.AppendUint64(codec.AppendUint64(buffer, uint64(w.Delta.Min)), uint64(w.Delta.Max))
 }
 
+// appendFlags also appends a nonzero OriginalPosition.
+func (w *ExportedWrite) appendFlags(buffer []byte, flags uint64) []byte {
+	if w.OriginalPosition == 0 {
+		return codec.AppendUvarint(buffer, flags)
+	}
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, flags|originalPositionBit), w.OriginalPosition)
+}
+
 func (w *ExportedWrite) readDependencies(reader *codec.Reader) {
-	flags := reader.ReadBounded(2*valueUnknownBit - 1)
+	flags := reader.ReadBounded(2*originalPositionBit - 1)
+	if flags&originalPositionBit != 0 {
+		w.OriginalPosition = base.Version(reader.ReadBounded(math.MaxInt64))
+	}
 	w.ExpiryOrigin, w.IsOverwritten, w.IsValueUnknown = ExpiryOrigin(flags%overwrittenBit/expiryOriginBit), flags&overwrittenBit != 0, flags&valueUnknownBit != 0
 	w.IsUpdate, w.IsCommutative, w.HadTTL = flags&updateBit != 0, flags&commutativeBit != 0, flags&hadTTLBit != 0
 	if flags&deltaBit != 0 {

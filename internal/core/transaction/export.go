@@ -38,6 +38,7 @@ func (i *Intent) ExportUnwritten(shard base.ShardID, version base.Version) (*com
 		}
 		exported.SetID(header.GetID())
 		exported.Requests = header.Requests
+		command.SetOriginalPosition(exported.Writes, header.OriginalPosition)
 	}
 	for index := range exported.Requests {
 		exported.Requests[index].Result = command.Result{Status: command.StatusApplied, Version: version}

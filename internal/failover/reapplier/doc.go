@@ -28,7 +28,8 @@
 //   - key_changed: the key was written or deleted since the promotion.
 //   - key_in_condition: a client's transaction has relied on the key since.
 //   - key_restored: a restore or a revert has decided the key since.
-//   - key_diverged: the key has a version that the export warned of. An addition is added to that value instead.
+//   - key_diverged: the key has a version that the export warned of. An addition is added to that value instead, unless
+//     that entry has executed a later put or delete of the export. In a shard with such entries, a run first sends each put and delete as a dry run.
 //   - restore_dropped: the transaction is a dropped restore, follows one that raised the versions of the shard, or belongs to a
 //     revert that some shard cannot take back.
 //   - request_repeated: a retry was rejected, or is one of several requests in the transaction.

@@ -94,6 +94,9 @@ func ApplyTransactions(
 	if run.rewinds, err = outlines.listRewinds(reapplier, promoted); err != nil {
 		return summary, err
 	}
+	if err := run.markDivergedReplacements(transactions); err != nil {
+		return summary, err
+	}
 	err = run.applySegments(transactions)
 	slices.SortStableFunc(summary.Conflicts, func(a, b Conflict) int {
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Version, b.Version))

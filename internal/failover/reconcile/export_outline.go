@@ -21,6 +21,8 @@ type exportOutline struct {
 	laterRemovedVersion base.Version
 	// hasParts is set if an export has a part of a multi-tag transaction.
 	hasParts bool
+	// hasDivergedEntries is set if a transaction has LastDiverged.
+	hasDivergedEntries bool
 	// The remaining fields change during the run. lastRemovedVersion and lastEpoch are the highest of the transactions so far.
 	lastRemovedVersion base.Version
 	lastEpoch          base.Epoch
@@ -68,6 +70,7 @@ func (t *Transaction) MakeOutline() *Transaction {
 }
 
 func (o *exportOutline) addTransaction(t *Transaction, promoted *promotion) error {
+	o.hasDivergedEntries = o.hasDivergedEntries || t.LastDiverged != 0
 	if o.hasParts = o.hasParts || t.Part.IsSet(); t.withheldReason == ReasonShardUnavailable {
 		return nil
 	}

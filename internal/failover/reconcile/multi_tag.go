@@ -27,6 +27,10 @@ type multiTagTransaction struct {
 
 // addPart takes the better one of two exports of a part.
 func (m *multiTagTransaction) addPart(part *Transaction) {
+	if part.OriginalGeneration == 0 && part.GetID().Generation < part.Generation { // An earlier promotion has retained its prepare.
+		part.Writes = slices.Clone(part.Writes)
+		command.SetOriginalPosition(part.Writes, part.Part.VoteVersion)
+	}
 	index := slices.IndexFunc(m.parts, func(other *Transaction) bool { return other.Shard == part.Shard })
 	switch {
 	case index < 0 && part.Part.IsHome():
@@ -103,6 +107,7 @@ func (m *multiTagTransaction) replaceExpiredSum(partIndex, writeIndex int) {
 func listWritesAfterExpiry(writes []command.ExportedWrite, firstIndex int, keepsAdditions bool) []command.ExportedWrite {
 	key := writes[firstIndex].Key
 	deletion := command.ExportedWrite{Write: command.Write{Key: key, Delete: true}, Version: writes[firstIndex].Version, HadTTL: true}
+	deletion.OriginalPosition = writes[firstIndex].OriginalPosition
 	replaced, isSumReplaced, sumEnd := append(slices.Clone(writes[:firstIndex]), deletion), false, 0
 	for _, write := range writes[firstIndex:] {
 		switch {
@@ -151,6 +156,9 @@ func (m *multiTagTransaction) makeExecution() *reapplier.Queue {
 // encodePart gives the home's part a request ID that every attempt of the transaction locks.
 func encodePart(shard base.ShardID, header command.Reapplication) command.ReappliedPart {
 	data := command.MakeCommand(header.Writes)
+	for index := range header.Writes {
+		header.OriginalPosition = max(header.OriginalPosition, header.FindOriginalPosition(&header.Writes[index]))
+	}
 	if header.Writes = command.ListTTLMarks(header.Writes); header.IsResolution() {
 		data.Conditions = nil
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // Each item has the rank of the run that listed it, and ranks depend on the files and the counters of that run. So they only
-// approximate the order of a resolution. The positions of the writes decide it for each key.
+// approximate the order of a resolution. The positions of the writes decide it for each key. A transaction that a second promotion has
+// dropped again has a position in each of the two generations.
 
 func (w *WorkItem) isMultiTag() bool { return w.ID.Sequence != 0 }
 
@@ -64,11 +65,16 @@ func (l *WorkList) listPositionedWrites(items []WorkItem) (writes []positionedWr
 				return err
 			}
 			for _, write := range piece.Writes {
+				if write.IsCondition {
+					continue
+				}
 				next := positionedWrite{xxhash.Sum64(write.Key), t.Version, itemIndex, t.Generation, write.Delta != nil && !write.Expiry.IsSet()}
 				if item.isMultiTag() {
 					next.position = write.Version
 				}
-				if !write.IsCondition {
+				writes = append(writes, next)
+				if position := t.FindOriginalPosition(&write); item.ID.Generation < t.Generation && position != 0 {
+					next.generation, next.position = item.ID.Generation, position
 					writes = append(writes, next)
 				}
 			}
@@ -96,14 +102,15 @@ func (g *itemGraph) addEdge(from, to int) {
 	g.predecessorCounts[to]++
 }
 
-// addShardEdges keeps the transactions of one shard in their order.
+// addShardEdges keeps the transactions of one shard and generation in their order. An edge to a later generation could close a cycle
+// through a transaction with two positions.
 func (g *itemGraph) addShardEdges() {
 	previous := -1
 	for index := range g.items {
 		if g.items[index].isMultiTag() {
 			continue
 		}
-		if previous >= 0 && g.items[previous].Shard == g.items[index].Shard {
+		if previous >= 0 && g.items[previous].Shard == g.items[index].Shard && g.items[previous].ID.Generation == g.items[index].ID.Generation {
 			g.addEdge(previous, index)
 		}
 		previous = index

@@ -29,7 +29,8 @@ const (
 	OutcomeCounterChanged Outcome = "counter_changed"
 	// OutcomeCounterExpiring means that an addition would build on a value that is past its expiry, and that the old site had removed.
 	OutcomeCounterExpiring Outcome = "counter_expiring"
-	// OutcomeValueUnknown means that the conflict has ReasonValueUnknown, or that the export does not tell whether an addition had its own ttl.
+	// OutcomeValueUnknown means that the conflict has ReasonValueUnknown, or that the export does not tell whether an addition had its own ttl,
+	// or lacks command.ExportedWrite.OriginalPosition.
 	OutcomeValueUnknown Outcome = "value_unknown"
 	// OutcomeRetried means that a retry has been rejected since the conflict was listed. That now has KindRetried.
 	OutcomeRetried Outcome = "retried"

@@ -107,6 +107,7 @@ func (t *jsonText) addContents(l *line, shard base.ShardID) {
 	t.addNonzeroUint(`"sum_after":`, uint64(l.SumAfter))
 	t.addFlag(`"sum_of_absent_key":`, l.SumOfAbsentKey)
 	t.addFlag(`"update":`, l.Update)
+	t.addNonzeroUint(`"original_position":`, uint64(l.OriginalPosition))
 	if l.Discard != nil {
 		start := t.startObject(`"discard":`)
 		t.addTime(`"time":`, l.Discard.Time)

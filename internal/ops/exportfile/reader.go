@@ -236,7 +236,7 @@ func (l *line) decodeWrite(contents *lineContents, shardCount int) (err error) {
 	write := command.ExportedWrite{Write: command.Write{Delete: l.Delete}, Version: l.Version, IsUpdate: l.Update, IsValueUnknown: l.ValueUnknown}
 	write.Expiry = command.Expiry{TTL: l.TTL, ExpiresAt: command.MakeExpiry(0, l.ExpiresAt).ExpiresAt}
 	write.Key, err = jsonapi.DecodeBytes("key", l.Key.Text, l.Key.Binary)
-	write.SumOrigin = command.SumOrigin{Version: l.SumAfter, WasAbsent: l.SumOfAbsentKey}
+	write.SumOrigin, write.OriginalPosition = command.SumOrigin{Version: l.SumAfter, WasAbsent: l.SumOfAbsentKey}, l.OriginalPosition
 	if l.Add != nil {
 		write.Delta = &command.Addition{Amount: *l.Add, Min: *cmp.Or(l.Min, new(int64(math.MinInt64))), Max: *cmp.Or(l.Max, new(int64(math.MaxInt64)))}
 		write.IsCommutative, write.HadTTL = l.Commutative, l.HadTTL

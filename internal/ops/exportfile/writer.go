@@ -63,6 +63,8 @@ type line struct {
 	SumOfAbsentKey bool         `json:"sum_of_absent_key,omitzero"`
 	// Update is command.ExportedWrite.IsUpdate.
 	Update bool `json:"update,omitzero"`
+	// OriginalPosition is that field of command.ExportedWrite.
+	OriginalPosition base.Version `json:"original_position,omitzero"`
 	// Discard is reconcile.Write.Discard.
 	Discard *discard `json:"discard,omitempty"`
 	// A piece is LineCount consecutive lines with the same Shard and Transaction. A transaction is consecutive pieces,
@@ -163,7 +165,7 @@ func makeLine(write *command.ExportedWrite) line {
 		result.Min, result.Max = delta.GetBounds()
 	}
 	result.ExpiryOf, result.ValueUnknown = expiryOriginNames[write.ExpiryOrigin], write.IsValueUnknown
-	result.SumAfter, result.SumOfAbsentKey = write.SumOrigin.Version, write.SumOrigin.WasAbsent
+	result.SumAfter, result.SumOfAbsentKey, result.OriginalPosition = write.SumOrigin.Version, write.SumOrigin.WasAbsent, write.OriginalPosition
 	if hasUnknownSum := write.Delta != nil && len(write.Value) == 0; !write.Delete && !hasUnknownSum {
 		result.Value.Text, result.Value.Binary = jsonapi.EncodeBytes(write.Value)
 	}

@@ -137,7 +137,11 @@ func TestDivergedKeyConflicts(t *testing.T) {
 		}
 		rules := command.ReapplicationRules{FirstDiverged: 4, LastDiverged: 6, IsCommand: true}
 		require.Equal(t, command.StatusDiverged, shard.previewRequest(9, "other", rules))
-		require.Equal(t, command.StatusApplicable, shard.previewRequest(9, "retained", rules), "it may depend on a conflict of the dry run")
+		retry := makeReapplication(9, "retained", rules)
+		retry.IsDryRun, retry.Legacy = true, shard.legacy
+		preview := shard.applyEntry(encodeReapplication(retry))
+		require.Equal(t, command.StatusApplicable, preview.Status, "it may depend on a conflict of the dry run")
+		require.Equal(t, shard.legacy == nil, preview.Replayed, "the dry run counts it as skipped")
 		rules.IsUnconditional = true
 		require.Equal(t, expectedPut, shard.previewRequest(9, "other", rules))
 		if shard.legacy == nil { // The key has a diverged value, so only a skipped transaction has no conflict.

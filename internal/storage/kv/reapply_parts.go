@@ -19,6 +19,7 @@ func decodeReappliedPart(intent *transaction.Intent) (*command.Reapplication, er
 		marks := part.Writes
 		part.Writes, part.Part.Fingerprint = intent.ListExportedWrites(part.Version), intent.Fingerprint
 		command.SetTTLMarks(part.Writes, marks)
+		command.SetOriginalPosition(part.Writes, part.OriginalPosition)
 	}
 	return part, err
 }

@@ -15,6 +15,7 @@ var conflictRules = [...]func(*Transaction, *command.Reapplication) (conflict, e
 	(*Transaction).checkRequests,
 	(*Transaction).checkUnknownValues,
 	(*Transaction).checkKeys,
+	(*Transaction).checkDivergedReplacements,
 	(*Transaction).checkSupersededWrites,
 	(*Transaction).checkShard,
 	(*Transaction).checkClientConditions,

@@ -12,6 +12,7 @@
 //     resolution of an earlier transaction has erased, whose erased writes its own resolution repeats (erased_retries.go).
 //   - No resolution adds to the value of a later put or delete that a retry has executed (listed_replacements.go).
 //   - A diverged entry counts like the command of a client. A retained intent does not, once its export has confirmed it.
+//     No write returns after a later put or delete of the same run that a diverged entry has executed (diverged_replacements.go).
 //   - A shard decides the transactions of one generation in the order of their versions, and each only once. A repetition
 //     returns the first decision.
 //   - A transaction is installed only if the shard can prove that nothing since the promotion contradicts it. Missing

@@ -47,11 +47,11 @@ func (t *Transaction) findLastRetry(executions []Execution) (last base.Version) 
 	return last
 }
 
-// hasOnlyAdditionsSince reports whether key is absent, or has only been added to since the put or the delete with version.
-func (t *Transaction) hasOnlyAdditionsSince(key []byte, version base.Version) (bool, error) {
+// hasOnlyAdditionsSince reports whether key is absent, or has only been added to since replaced.
+func (t *Transaction) hasOnlyAdditionsSince(key []byte, replaced replacement) (bool, error) {
 	current, err := t.shard.ReadValue(key)
 	origin := current.SumOrigin
-	return current.Version == 0 || current.Version == version || origin.Version == version || origin.WasAbsent && origin.Version > version, err
+	return current.Version == 0 || replaced.hasVersion(current.Version) || replaced.hasVersion(origin.Version) || origin.WasAbsent && origin.Version > replaced.writeVersion, err
 }
 
 // findErasure takes a write of a transaction whose last retry had the entry with the version lastRetry, or zero if that is unknown.
@@ -69,7 +69,7 @@ func (t *Transaction) findErasure(write *command.ExportedWrite, lastRetry base.V
 		return erasureNone, err
 	}
 	// Any other write than an addition, such as a revert, may have brought the retry back.
-	isUnchanged, err := t.hasOnlyAdditionsSince(write.Key, replaced.writeVersion)
+	isUnchanged, err := t.hasOnlyAdditionsSince(write.Key, replaced)
 	if isUnchanged && replaced.position != 0 && !t.retries.HasRejection && lastRetry != 0 && lastRetry != replaced.entryVersion {
 		return erasureCertain, err
 	}
@@ -77,7 +77,7 @@ func (t *Transaction) findErasure(write *command.ExportedWrite, lastRetry base.V
 }
 
 // findEarlierReapplication is findErasure for an earlier write that has returned after a put or a delete in a diverged entry. It has
-// had no conflict, because a delete leaves no tombstone, and no SumOrigin distinguishes a put from a sum before the first promotion.
+// had no conflict, because the files of its run lacked that transaction (diverged_replacements.go).
 // A repair would also replace what clients have added since.
 func (t *Transaction) findEarlierReapplication(write *command.ExportedWrite, lastRetry base.Version) (erasure, error) {
 	if write.Delta != nil {

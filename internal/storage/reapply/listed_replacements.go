@@ -80,6 +80,23 @@ func (t *Transaction) planReplacements(part *command.Reapplication, earlier []ke
 	}, nil
 }
 
+// listEarlierReplacements lists the puts and deletes of a header of the earlier export, whatever its decision. The later export can have
+// closed the transaction with a repair that omits them, because its retry was intact. A dry run lists them too, so that the list stays ordered.
+func (t *Transaction) listEarlierReplacements() error {
+	if !t.isEarlierExport() || t.header.IsResolution() {
+		return nil
+	}
+	conflicts, err := t.loadKeyConflicts(t.header)
+	if err != nil {
+		return err
+	}
+	listReplacements, err := t.planReplacements(t.header, conflicts)
+	if err == nil {
+		listReplacements()
+	}
+	return err
+}
+
 // loadReplacement returns the zero value for an element that a salvage has dropped.
 func (t *Transaction) loadReplacement(key []byte, index uint64) (listed listedReplacement, _ error) {
 	value, err := t.shard.LoadWorkRecord(t.records.makeReplacementKey(key, index))
@@ -106,7 +123,7 @@ func (t *Transaction) findRetriedReplacement(key []byte) (bool, error) {
 		return false, err
 	}
 	if replaced.entryVersion != 0 {
-		if current, err := t.shard.ReadValue(key); current.Version == replaced.writeVersion || current.SumOrigin.Version == replaced.writeVersion || err != nil {
+		if current, err := t.shard.ReadValue(key); replaced.hasVersion(current.Version) || replaced.hasVersion(current.SumOrigin.Version) || err != nil {
 			return false, err
 		}
 	}
@@ -126,13 +143,18 @@ func (t *Transaction) findRetriedReplacement(key []byte) (bool, error) {
 	return false, nil
 }
 
-// checkOverwrittenAdditions finds, in a resolution, an addition for whose key findRetriedReplacement holds.
+// checkOverwrittenAdditions finds, in a resolution, an addition for whose key findRetriedReplacement holds, in either export of t.
 func (t *Transaction) checkOverwrittenAdditions(part *command.Reapplication) (conflict, error) {
 	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
 		if write.Delta == nil {
 			return 0, nil
 		}
 		isOverwritten, err := t.findRetriedReplacement(write.Key)
+		if original := t.selectOriginal(write); original != nil && !isOverwritten && err == nil {
+			if err = original.loadDivergedRange(); err == nil {
+				isOverwritten, err = original.findRetriedReplacement(write.Key)
+			}
+		}
 		return selectStatus(isOverwritten, command.StatusWriteObsolete), err
 	})
 }

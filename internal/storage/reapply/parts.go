@@ -191,6 +191,9 @@ func (t *Transaction) findPartConflict(part *command.Reapplication) (conflict, e
 		if obsolete, err := checkObsolete(part); obsolete.isSet() || err != nil {
 			return obsolete, err
 		}
+		if unknown, err := t.checkUnknownPositions(part); unknown.isSet() || err != nil {
+			return unknown, err
+		}
 		if restored, err := t.checkRestoredAdditions(part, t.header.Epoch); restored.isSet() || err != nil {
 			return restored, err
 		}
@@ -233,6 +236,9 @@ func (t *Transaction) executeMultiTagCommand() (command.Result, error) {
 
 // previewPart is CheckPart with the result of previewCounters. It confirms the writes of a retained intent.
 func (t *Transaction) previewPart() (command.Result, error) {
+	if err := t.listEarlierReplacements(); err != nil {
+		return command.Result{}, err
+	}
 	result, err := t.CheckPart(t.header)
 	if err != nil {
 		return result, err
@@ -345,12 +351,24 @@ func (t *Transaction) decideRetriedListing() command.Result {
 	case t.header.WithheldStatus == command.StatusPartRecovered:
 		if !t.header.IsTentative {
 			t.storeRetriedMark(0)
+			t.confirmRetryInOtherExport()
 		}
 		return command.Result{Status: command.StatusApplied, Replayed: true}
 	case t.isListed():
 		return t.describeItem(true)
 	default:
 		return command.Result{}
+	}
+}
+
+// confirmRetryInOtherExport keeps a rerun of the other export from listing a transaction that a resolution has found intact. Only the
+// confirmation by a resolution has no Writes.
+func (t *Transaction) confirmRetryInOtherExport() {
+	id := t.header.GetID()
+	for generation := max(id.Generation, t.context.LastGeneration-1); generation <= t.context.LastGeneration && len(t.header.Writes) == 0; generation++ {
+		if generation != t.header.Generation && t.state.FindProgress(generation) != nil {
+			t.selectRecords(generation).storeKeyRecord(AppendID(nil, id), string(markRetried), Record{Transaction: t.context.Version})
+		}
 	}
 }
 
@@ -391,10 +409,12 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 		}
 	}
 	if t.header.IsResolution() {
+		recordSums, err := t.planExpiringSums(part)
 		return func() {
+			recordSums()
 			t.recordWrittenKeys(part, nil)
 			closeItem()
-		}, nil
+		}, err
 	}
 	overlaps, err := t.loadOverlaps(part)
 	if err != nil {

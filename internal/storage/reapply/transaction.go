@@ -133,11 +133,17 @@ func (t *Transaction) ExecuteCommand() (command.Result, error) {
 		t.progress.Legacy.IsReleased = t.progress.Legacy.IsReleased || t.header.Action == command.ReapplyRelease
 		return t.describeProgress(), nil
 	}
+	if t.header.Action == command.ReapplyMarkReplacements {
+		return t.markReplacements()
+	}
 	if t.header.Action == command.ReapplyDiscard && t.shard.IsReexecuting(t.header.GetID()) {
 		return command.Result{Status: command.StatusShardLocked}, nil
 	}
 	if t.header.IsMultiTag() && t.header.Action != command.ReapplyDiscard && !t.header.IsRejection {
 		return t.executeMultiTagCommand()
+	}
+	if err := t.listEarlierReplacements(); err != nil {
+		return command.Result{}, err
 	}
 	t.canRenumber = true
 	result, isFinal, err := t.ValidatePart(t.header, true)
@@ -385,14 +391,20 @@ func (t *Transaction) installValidatedPart(part *command.Reapplication, isLast b
 	return nil
 }
 
+// loadKeyConflicts returns one element for each write of part.
+func (t *Transaction) loadKeyConflicts(part *command.Reapplication) (conflicts []keyConflict, err error) {
+	conflicts = make([]keyConflict, len(part.Writes))
+	for index := 0; index < len(conflicts) && err == nil; index++ {
+		conflicts[index], err = t.records.loadKeyConflict(part.Writes[index].Key)
+	}
+	return conflicts, err
+}
+
 // blockKeys makes the later transactions with a written key of part conflicts, because they build on that write.
 func (t *Transaction) blockKeys(part *command.Reapplication) error {
-	conflicts := make([]keyConflict, len(part.Writes))
-	for index := range part.Writes {
-		var err error
-		if conflicts[index], err = t.records.loadKeyConflict(part.Writes[index].Key); err != nil {
-			return err
-		}
+	conflicts, err := t.loadKeyConflicts(part)
+	if err != nil {
+		return err
 	}
 	listReplacements, err := t.planReplacements(part, conflicts)
 	if err != nil {

@@ -44,6 +44,18 @@ func (t *Transaction) checkUnknownResolution(part *command.Reapplication) (confl
 	})
 }
 
+// checkUnknownPositions finds, in the resolution of a part that is exported again, a write whose order among the conflicts of the
+// earlier export is unknown and can affect the value.
+func (t *Transaction) checkUnknownPositions(part *command.Reapplication) (conflict, error) {
+	return checkEachWrite(part, func(write *command.ExportedWrite) (command.Status, error) {
+		if write.IsCondition || t.header.FindOriginalPosition(write) != 0 {
+			return 0, nil
+		}
+		earlier, err := t.selectRecords(t.header.GetID().Generation).loadKeyConflict(write.Key)
+		return selectStatus(earlier.transaction != 0 && (!earlier.hasOnlyDeltas || write.Delta == nil), command.StatusValueUnknown), err
+	})
+}
+
 func hasUnknownExpiryOrigin(write *command.ExportedWrite) bool {
 	return write.Delta != nil && write.ExpiryOrigin == command.ExpiryOriginUnknown
 }

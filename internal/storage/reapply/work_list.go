@@ -343,9 +343,14 @@ func (t *Transaction) installResolution(part *command.Reapplication, isLast bool
 		return nil
 	}
 	if !t.Verdict.isPresent {
+		recordSums, err := t.planExpiringSums(part)
+		if err != nil {
+			return err
+		}
 		if err := t.shard.InstallContents(t.rebasePart(part), t.describeInstallation(part)); err != nil {
 			return err
 		}
+		recordSums()
 		t.recordWrittenKeys(part, nil)
 	}
 	if isLast {

@@ -203,6 +203,7 @@ func (s *scenario) restoreBackup(flags ...string) {
 		}
 	}
 	s.checkRewoundLedgers("a restore", takenAt)
+	s.recordRestoredTransfers(takenAt)
 	s.checkAccounts("a restore", startedAt, expected)
 	for _, flag := range flags {
 		s.counts["restore "+strings.Split(flag, "=")[0]]++

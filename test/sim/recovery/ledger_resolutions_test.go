@@ -20,61 +20,78 @@ func (s *scenario) resolveTransfers() {
 
 // checkListedTransfers follows an apply. Only the reason possibly_applied or progress_lost may list a transaction that is present,
 // and earlier_conflict one that its client has retried, because the resolution of that conflict may erase it.
-// A client can have retried a transaction since an earlier run listed it, so those are exempt.
+// Any reason may list one that its client may have retried since an earlier run listed it, and one that a restored backup has brought back.
 func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 	if len(s.attemptConflicts) == 0 {
 		return
 	}
-	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer, followsOpenConflict bool) {
+	s.visitListedTransfers(func(id string, reason reconcile.Reason, t lostTransfer, isDependent bool) {
 		isUncertain := reason == reconcile.ReasonPossiblyApplied || reason == reconcile.ReasonProgressLost
 		isWhole := applied[t.ledger].Contains(t.Transaction) && !slices.Contains(t.ledger.ListBroken(s.Bank.ReadLedger(t.ledger)), t.Transaction)
-		mayBeErased := reason == reconcile.ReasonEarlierConflict && followsOpenConflict && s.hasRetry(t)
-		if isWhole && !isUncertain && !mayBeErased && !s.wasListed[id] {
+		mayBeErased := reason == reconcile.ReasonEarlierConflict && isDependent
+		isRestored := s.restoredTransfers[t.ledger].Contains(t.Transaction)
+		if isExempt := isUncertain || isRestored || s.hasRetry(t) && (mayBeErased || s.wasListed[id]); isWhole && !isExempt {
 			s.Failf("I14: dr reconcile apply lists %s as %s, although it is present", t, reason)
 		}
 		s.wasListed[id] = true
 	})
 }
 
-// hasRetry reports whether the client of t has sent it again, and a call can have executed it without the knowledge of the old site:
+// hasRetry reports whether two calls of the client of t can have executed it, and one of them without the knowledge of the old site:
 // after the earliest promotion that is still open, or in an entry without an answer.
 func (s *scenario) hasRetry(t lostTransfer) bool {
 	promotedAt := s.promotion.promotedAt
 	for _, p := range s.unacceptedPromotions {
 		promotedAt = min(promotedAt, p.promotedAt)
 	}
-	calls := slices.DeleteFunc(slices.Clone(t.ledger.Calls), func(call *bank.Call) bool { return call.Transaction != t.Transaction || call.IsReapplication })
-	return len(calls) > 1 && slices.ContainsFunc(calls, func(call *bank.Call) bool {
-		return call.Outcome == bank.OutcomeUnknown || call.IsAcknowledged() && call.End > promotedAt
+	executions := slices.DeleteFunc(slices.Clone(t.ledger.Calls), func(call *bank.Call) bool {
+		mayHaveExecuted := call.Outcome == bank.OutcomeUnknown || call.IsAcknowledged() && !call.IsReplayed
+		return call.Transaction != t.Transaction || call.IsReapplication || call.IsResolution || !mayHaveExecuted
+	})
+	return len(executions) > 1 && slices.ContainsFunc(executions, func(call *bank.Call) bool {
+		return call.Outcome == bank.OutcomeUnknown || call.End > promotedAt
 	})
 }
 
-// visitListedTransfers visits each open conflict of a transaction across tags. followsOpenConflict is set if an earlier one of any
-// kind has one of its keys.
-func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.Reason, t lostTransfer, followsOpenConflict bool)) {
+// listedWrite is a write or a condition in the output of `dr conflicts list`.
+type listedWrite struct {
+	Key         string
+	IsCondition bool `json:"condition"`
+	Add         *int64
+}
+
+// visitListedTransfers visits each open conflict of a transaction across tags. isDependent is set if an earlier one of any kind writes
+// one of its keys, unless both only add to that.
+func (s *scenario) visitListedTransfers(visit func(id string, reason reconcile.Reason, t lostTransfer, isDependent bool)) {
 	var output struct {
 		Conflicts []struct {
 			ID        string
 			Reason    reconcile.Reason
 			RequestID string `json:"request_id"`
-			Writes    []struct{ Key string }
+			Writes    []listedWrite
 		}
 	}
 	s.requireSuccess(s.runCommand("dr", "conflicts", "list"), &output)
-	earlierKeys := map[string]bool{}
+	isWritten, isReplaced := map[string]bool{}, map[string]bool{}
 	for _, listed := range output.Conflicts {
-		followsOpenConflict := slices.ContainsFunc(listed.Writes, func(write struct{ Key string }) bool { return earlierKeys[write.Key] })
-		for _, write := range listed.Writes {
-			earlierKeys[write.Key] = true
-		}
 		for _, ledger := range s.Bank.ListCheckedLedgers() {
 			index := slices.IndexFunc(ledger.Transactions, func(t *bank.Transaction) bool { // Only the part of the home has the request ID.
-				return t.RequestID == listed.RequestID || slices.ContainsFunc(listed.Writes, func(write struct{ Key string }) bool {
+				return t.RequestID == listed.RequestID || slices.ContainsFunc(listed.Writes, func(write listedWrite) bool {
 					return slices.Contains(t.ListReceiptKeys(), write.Key)
 				})
 			})
-			if index >= 0 && strings.Contains(listed.ID, ".") {
-				visit(listed.ID, listed.Reason, lostTransfer{ledger.Transactions[index], ledger}, followsOpenConflict)
+			if index < 0 || !strings.Contains(listed.ID, ".") {
+				continue
+			}
+			t := ledger.Transactions[index]
+			visit(listed.ID, listed.Reason, lostTransfer{t, ledger}, slices.ContainsFunc(listed.Writes, func(write listedWrite) bool {
+				hasCondition := slices.ContainsFunc(t.Conditions, func(condition bank.Condition) bool { return condition.Key == write.Key })
+				return isReplaced[write.Key] || isWritten[write.Key] && (write.Add == nil || hasCondition)
+			}))
+		}
+		for _, write := range listed.Writes {
+			if !write.IsCondition {
+				isWritten[write.Key], isReplaced[write.Key] = true, isReplaced[write.Key] || write.Add == nil
 			}
 		}
 	}

@@ -26,6 +26,8 @@ type ledgerModel struct {
 	attemptConflicts []unitID
 	// wasListed has the ID of each such conflict that checkListedTransfers has seen in this cluster.
 	wasListed map[string]bool
+	// restoredTransfers has the transactions of each backup from before a promotion that was restored after it.
+	restoredTransfers map[*bank.Ledger]bank.Set
 	// isRewinding is set while a disaster interrupts a restore or a revert. The ledgers are checked after its repetition.
 	isRewinding bool
 	// hasRewoundLedgers is set by the first restore or revert of all keys.
@@ -128,6 +130,16 @@ func (s *scenario) checkRewoundLedgers(operation string, takenAt time.Duration) 
 	}
 	if s.promotion != nil {
 		s.promotion.lostTransfers = nil
+	}
+}
+
+// recordRestoredTransfers follows checkRewoundLedgers for a restore of the backup of takenAt.
+func (s *scenario) recordRestoredTransfers(takenAt time.Duration) {
+	if s.promotion == nil || takenAt > s.promotion.promotedAt {
+		return
+	}
+	for _, ledger := range s.Bank.ListCheckedLedgers() {
+		s.restoredTransfers[ledger] |= ledger.FindApplied(ledger.GetSegment().Values)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transactions
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,10 +17,12 @@ import (
 )
 
 // dropInSecondPromotion follows rejoinOldSite. It applies the exports of that promotion, and keeps those of the first in d.
-func (d *disaster) dropInSecondPromotion(commitTransactions func()) {
+// The elements of beforeApply follow the promotion.
+func (d *disaster) dropInSecondPromotion(commitTransactions func(), beforeApply ...func()) {
 	removed, dropped := d.removed, d.dropped
 	d.RunFor(3 * time.Second)
 	dropTransactions(d, promotion.PromoteOptions{}, commitTransactions)
+	runOperatorSteps(beforeApply)
 	d.applyExports()
 	d.removed, d.dropped, d.exports.IsLastPromotionSettled = removed, dropped, true
 }
@@ -117,17 +120,56 @@ func TestResolutionKeepsDivergedExecution(t *testing.T) {
 	}
 }
 
-// The earlier write has no conflict, and changes the result of the diverged entry.
-func TestDivergedReplacementIsListedAfterEarlierWrite(t *testing.T) {
+// The earlier write is of another key, so the dry run and the real run both skip the request of the diverged entry.
+func TestDryRunSkipsDivergedExecution(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.dropAfterDivergedAttempt([]command.Write{d.makeNote(1, "note", "dropped")}, []command.Write{d.makeAddition(1, 7)})
+		for _, isDryRun := range []bool{true, false} {
+			summary, err := d.exports.TryApply(d.getExports(), isDryRun)
+			require.NoError(t, err)
+			require.Equal(t, []int{1, 1, 0}, []int{summary.AppliedCount, summary.SkippedCount, len(summary.Conflicts)}, "dry run=%t", isDryRun)
+		}
+		d.requireBalances(100, 107)
+	})
+}
+
+// A diverged entry has executed the later put or delete of an account too.
+func TestEarlierWriteConflictsWithDivergedReplacement(t *testing.T) {
 	t.Parallel()
-	for _, kinds := range [][2]string{{"put", "delete"}, {"transfer", "delete"}, {"addition", "put"}, {"transfer", "put"}} {
+	for _, kinds := range [][2]string{{"put", "delete"}, {"addition", "delete"}, {"transfer", "delete"}, {"addition", "put"}, {"transfer", "put"}} {
 		t.Run(kinds[1]+" after "+kinds[0], func(t *testing.T) {
 			runDisaster(t, func(d *disaster) {
 				writes := map[string][]command.Write{
 					"put": {d.makePut(1, 500)}, "delete": {{Key: d.getAccount(1), Delete: true}},
 					"addition": {d.makeAddition(1, 7)}, "transfer": {d.makeAddition(0, -7), d.makeAddition(1, 7)},
 				}
-				d.dropAfterDivergedAttempt(writes[kinds[0]], writes[kinds[1]])
+				later, expected := d.dropAfterDivergedAttempt(writes[kinds[0]], writes[kinds[1]]), string(writes[kinds[1]][0].Value)
+				preview, err := d.exports.TryApply(d.getExports(), true)
+				require.NoError(d.t, err)
+				require.Len(d.t, preview.Conflicts, 2)
+				require.ElementsMatch(d.t, []reconcile.Reason{reconcile.ReasonKeyDiverged, reconcile.ReasonEarlierConflict}, d.applyExports())
+				require.Equal(d.t, expected, d.readNote(1, "balance"))
+				d.resolveAllItems()
+				d.requireRetries([]command.Request{later}, true)
+				require.Equal(d.t, expected, d.readNote(1, "balance"))
+			})
+		})
+	}
+}
+
+// The file of the first run lacks the later transaction, so the earlier one returns.
+func TestDivergedReplacementIsListedAfterEarlierWrite(t *testing.T) {
+	t.Parallel()
+	for _, isDelete := range []bool{false, true} {
+		t.Run(fmt.Sprintf("delete=%t", isDelete), func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				earlier, later := []command.Write{d.makeAddition(0, -7), d.makeAddition(1, 7)}, d.makePut(1, 500)
+				if isDelete {
+					later = command.Write{Key: later.Key, Delete: true}
+				}
+				d.dropAfterDivergedAttempt(earlier, []command.Write{later})
+				parts := slices.DeleteFunc(slices.Collect(bytes.Lines(d.dropped)), func(line []byte) bool { return !bytes.Contains(line, []byte(`"part"`)) })
+				require.Empty(t, d.exports.ApplyExport(bytes.Join(parts, nil)))
 				require.Equal(t, []reconcile.Reason{reconcile.ReasonEarlierConflict}, d.applyExports())
 				require.Equal(t, []reconcile.Outcome{reconcile.OutcomePossiblyApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
 			})
@@ -135,70 +177,35 @@ func TestDivergedReplacementIsListedAfterEarlierWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueErasedRetryStaysPossiblyApplied(t *testing.T) {
-	t.Parallel()
-	expectRepair := func(d *disaster) {
-		outcomes := d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
-		require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomePossiblyApplied}, outcomes)
-		knownissue.ExpectFailure(d.t, func(t assert.TestingT) { assert.NotContains(t, outcomes, reconcile.OutcomePossiblyApplied) })
-	}
-	t.Run("diverged put", func(t *testing.T) {
-		runDisaster(t, func(d *disaster) {
-			d.dropAfterDivergedAttempt([]command.Write{d.makeAddition(1, 7)}, []command.Write{d.makePut(1, 500)})
-			d.applyExports()
-			expectRepair(d)
-		})
+// listRetriesAfterExpiringPut lists a put of 500 with a ttl, and three later additions of 34 in all that their clients have retried.
+func (d *disaster) listRetriesAfterExpiringPut() {
+	put := d.makePut(1, 500)
+	put.Expiry = command.MakeExpiry(time.Hour, time.Time{})
+	var transfer command.Request
+	payments := d.dropPayments(func() {
+		d.commitWrites(put)
+		transfer = d.commitTransfer(0, 1, 7)
 	})
-	t.Run("put with a ttl", func(t *testing.T) { // Such a value has no SumOrigin.
-		runDisaster(t, func(d *disaster) {
-			put := d.makePut(1, 500)
-			put.Expiry = command.MakeExpiry(time.Hour, time.Time{})
-			d.requireRetries(d.dropPayments(func() { d.commitWrites(put) }), false)
-			d.applyExports()
-			expectRepair(d)
-		})
-	})
-	t.Run("dropped resolution of several tags", func(t *testing.T) {
-		runDisaster(t, func(d *disaster) {
-			d.requireRetries(d.dropPayments(func() { d.commitWrites(d.makePut(0, 400), d.makePut(1, 500)) }), false)
-			d.rejoinOldSite()
-			d.applyExports()
-			d.dropInSecondPromotion(func() {
-				d.resolveItems(command.ReapplyForce, d.listOpenItems()[0])
-				d.RunFor(time.Second)
-			})
-			expectRepair(d)
-		})
+	d.requireRetries(append(payments, transfer), false)
+	require.Len(d.t, d.applyExports(), 4)
+}
+
+func TestResolutionRepeatsRetriesAfterExpiringPut(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.listRetriesAfterExpiringPut()
+		d.resolveAllItems()
+		d.requireBalances(93, 534)
 	})
 }
 
-// The first promotion drops a multi-tag transaction and a later put of one of its keys. The second drops the resolution of the former,
-// whose other key a client then changes.
-func TestKnownIssueDroppedResolutionErasesLaterPut(t *testing.T) {
+// A value with a ttl has no SumOrigin, so the addition of a client looks like a put.
+func TestKnownIssueErasedRetryStaysPossiblyApplied(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
-		dropTransactions(d, promotion.PromoteOptions{}, func() {
-			d.commitWrites(d.makePut(0, 300), d.makePut(1, 300))
-			d.RunFor(time.Second)
-			d.commitWrites(d.makePut(1, 400))
-		})
-		d.rejoinOldSite()
-		d.commitWrites(d.makePut(0, 900))
-		require.Len(t, d.applyExports(), 2)
-		removed, dropped := d.removed, d.dropped
-		d.RunFor(3 * time.Second)
-		dropTransactions(d, promotion.PromoteOptions{}, func() {
-			independent := slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return item.GetReason() == reconcile.ReasonEarlierConflict })
-			require.Equal(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, independent...))
-			d.RunFor(time.Second)
-		})
-		d.commitWrites(d.makePut(0, 800))
-		d.applyExports()
-		d.removed, d.dropped, d.exports.IsLastPromotionSettled = removed, dropped, true
-		d.applyExports()
-		d.resolveAllItems()
-		require.Equal(t, "300", d.readNote(0, "balance"))
-		actual := d.readNote(1, "balance")
-		require.Contains(t, []string{"300", "400"}, actual)
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "400", actual) })
+		d.listRetriesAfterExpiringPut()
+		d.resolveFirstItems(3)
+		d.commitWrites(d.makeAddition(1, 1000))
+		outcomes := d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomePossiblyApplied}, outcomes)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, outcomes, reconcile.OutcomePossiblyApplied) })
 	})
 }

@@ -222,6 +222,7 @@ func (d *disaster) resolveItems(action command.ReapplyAction, items ...reconcile
 	require.NoError(d.t, err)
 	resolved, err := d.openWorkList().Resolve(current, action, command.Resolution{Actor: "test", Reason: "checked"})
 	require.NoError(d.t, err)
+	d.Logf("RESOLVED %v", resolved)
 	for _, item := range items {
 		for _, next := range resolved {
 			if next.ID == item.GetID() {

@@ -2,19 +2,15 @@ package transactions
 
 import (
 	"fmt"
-	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
-	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -34,6 +30,15 @@ func (d *disaster) putInitialGroupValues(probability float64) {
 	for index := range retryGroupCount * retryGroupKeyCount * 3 {
 		if key := d.makeGroupKey(base.ShardID(index%3), index/3/retryGroupKeyCount, index/3%retryGroupKeyCount); d.DrawChance(probability) {
 			d.commitWrites(command.Write{Key: key, Value: []byte("5000")})
+		}
+	}
+}
+
+// requireGroupVersions commits a condition on each key of the groups with the given probability. That changes no value.
+func (d *disaster) requireGroupVersions(probability float64) {
+	for index := range retryGroupCount * retryGroupKeyCount * 3 {
+		if shard := base.ShardID(index % 3); d.DrawChance(probability) {
+			d.commitCondition(shard, d.makeGroupKey(shard, index/3/retryGroupKeyCount, index/3%retryGroupKeyCount))
 		}
 	}
 }
@@ -58,36 +63,21 @@ func (d *disaster) drawGroupWrites(group int) (writes []command.Write) {
 }
 
 // Clients retry some dropped transactions in their order: before the apply, after it, and between two resolutions. The resolution
-// of all conflicts must then give the values of the old site. A second promotion drops a range of those steps, after which a
-// group may instead keep an open conflict.
+// of all conflicts must then give the values of the old site, and leave none open. A second promotion drops a range of those steps,
+// and the conditions of clients make some of the dropped resolutions conflicts again.
 func TestRandomResolutionsAroundRetries(t *testing.T) {
 	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
 		for _, hasSecondPromotion := range []bool{false, true} {
-			if seed == droppedResolutionSeed && hasSecondPromotion {
-				continue // TestKnownIssueDroppedResolutionAddsAfterLaterDelete runs it.
-			}
-			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) {
-				runResolutionsAroundRetries(t, seed, hasSecondPromotion, func(expected, actual map[string]string) { require.Equal(t, expected, actual) })
-			})
+			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) { runResolutionsAroundRetries(t, seed, hasSecondPromotion) })
 		}
 	}
 }
 
-const droppedResolutionSeed = 27
-
-// A second promotion drops the resolutions of three multi-tag transactions of one key. The apply puts back the later two, which
-// delete the key, and the first is then resolved again.
-func TestKnownIssueDroppedResolutionAddsAfterLaterDelete(t *testing.T) {
-	runResolutionsAroundRetries(t, droppedResolutionSeed, true, func(expected, actual map[string]string) {
-		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, actual) })
-	})
-}
-
-func runResolutionsAroundRetries(t *testing.T, seed uint64, hasSecondPromotion bool, checkValues func(expected, actual map[string]string)) {
+func runResolutionsAroundRetries(t *testing.T, seed uint64, hasSecondPromotion bool) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
 		losses := []transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}
-		newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion, checkValues)
+		newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion)
 	})
 }
 
@@ -108,9 +98,7 @@ func (d *disaster) applyFirstTransactions() {
 	d.RunFor(time.Second)
 }
 
-func (d *disaster) checkResolutionsAroundRetries(
-	loseTransactions transactionLoss, hasSecondPromotion bool, checkValues func(expected, actual map[string]string),
-) {
+func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss, hasSecondPromotion bool) {
 	d.putInitialGroupValues(1)
 	var expected map[string]string
 	var requests []command.Request
@@ -121,10 +109,11 @@ func (d *disaster) checkResolutionsAroundRetries(
 			for range retryGroupTransactionCount {
 				writes := d.drawGroupWrites(group)
 				request := d.commitWrites(writes...)
-				if requests = append(requests, request); d.DrawChance(0.5) {
+				isRetried := d.DrawChance(0.5)
+				if requests = append(requests, request); isRetried {
 					retriesByPhase[phase] = append(retriesByPhase[phase], request)
 				}
-				d.Logf("TRANSACTION %d phase=%d %+v", len(requests), phase, writes)
+				d.Logf("TRANSACTION %d phase=%d retried=%t %s", len(requests), phase, isRetried, formatWrites(writes))
 				if d.DrawChance(0.2) {
 					phase = min(phase+1, len(retriesByPhase)-1)
 				}
@@ -138,13 +127,8 @@ func (d *disaster) checkResolutionsAroundRetries(
 			require.Equal(d.t, command.StatusApplied, d.retryRequest(request).Result.Status)
 		}
 	}
-	isPromotedAgain := false
 	resolveItems := func(items []reconcile.WorkItem) {
-		expectedOutcomes := []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeAlreadyApplied}
-		if isPromotedAgain {
-			expectedOutcomes = append(expectedOutcomes, reconcile.OutcomePossiblyApplied, reconcile.OutcomeEarlierOpen)
-		}
-		require.Subset(d.t, expectedOutcomes, d.resolveItems(command.ReapplyForce, items...))
+		require.Subset(d.t, []reconcile.Outcome{reconcile.OutcomeApplied, reconcile.OutcomeAlreadyApplied}, d.resolveItems(command.ReapplyForce, items...))
 	}
 	steps := []func(){
 		func() {
@@ -183,31 +167,21 @@ func (d *disaster) checkResolutionsAroundRetries(
 		d.Logf("SECOND PROMOTION first_step=%d end_step=%d", first, end)
 		d.rejoinOldSite()
 		runOperatorSteps(steps[:first])
-		d.dropInSecondPromotion(func() { runOperatorSteps(steps[first:end]) })
-		if steps, isPromotedAgain = steps[end:], true; end > 1 {
+		d.dropInSecondPromotion(func() { runOperatorSteps(steps[first:end]) }, func() {
+			if first > 0 { // The puts of the first step have no order with the dropped transactions.
+				d.requireGroupVersions(sim.DrawItem(d.Cluster, []float64{0, 0.2}))
+			}
+		})
+		if steps = steps[end:]; end > 1 {
 			d.applyExports()
 		}
 	}
 	runOperatorSteps(steps)
-	openGroups := d.listOpenGroups()
-	require.True(d.t, len(openGroups) == 0 || hasSecondPromotion && len(openGroups) < retryGroupCount, "open groups=%v", openGroups)
-	isOpen := func(key, _ string) bool { return openGroups[groupPattern.FindString(key)] }
-	requireValues := func() {
-		actual := d.readAllValues()
-		maps.DeleteFunc(actual, isOpen)
-		checkValues(expected, actual)
-	}
-	maps.DeleteFunc(expected, isOpen)
-	requireValues()
-	for index, request := range requests {
-		if !openGroups[fmt.Sprint("group", index/retryGroupTransactionCount, "/")] {
-			d.requireRetries([]command.Request{request}, true)
-		}
-	}
-	if conflicts := d.applyExports(); len(openGroups) == 0 {
-		require.Empty(d.t, conflicts)
-	}
-	requireValues()
+	require.Empty(d.t, d.listOpenItems())
+	require.Equal(d.t, expected, d.readAllValues())
+	d.requireRetries(requests, true)
+	require.Empty(d.t, d.applyExports())
+	require.Equal(d.t, expected, d.readAllValues())
 }
 
 func runOperatorSteps(steps []func()) {
@@ -216,16 +190,14 @@ func runOperatorSteps(steps []func()) {
 	}
 }
 
-var groupPattern = regexp.MustCompile(`group\d+/`)
-
-// listOpenGroups returns the matches of groupPattern in the keys of the open conflicts.
-func (d *disaster) listOpenGroups() map[string]bool {
-	groups := map[string]bool{}
-	require.NoError(d.t, d.openWorkList().VisitTransactions(d.listOpenItems(), func(_ *reconcile.WorkItem, t *reconcile.Transaction) error {
-		for _, write := range t.Writes {
-			groups[groupPattern.FindString(string(write.Key))] = true
+// formatWrites shows a delete as an empty value.
+func formatWrites(writes []command.Write) (text string) {
+	for _, write := range writes {
+		if write.Add != nil {
+			text += fmt.Sprintf(" %s+%d", write.Key, write.Add.Amount)
+		} else {
+			text += fmt.Sprintf(" %s=%s", write.Key, write.Value)
 		}
-		return nil
-	}))
-	return groups
+	}
+	return text
 }
