@@ -81,6 +81,28 @@ func TestDroppedResolutionOfOneTagPrecedesLaterTransaction(t *testing.T) {
 	})
 }
 
+// Additions have no order by their positions, so only the rank from the first export lets the earlier transfer fund the later one.
+func TestDroppedResolutionOfTransferKeepsItsRank(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.commitTransfer(0, 1, 70)
+			d.RunFor(3 * time.Second)
+			d.commitTransfer(1, 2, 150)
+		})
+		d.rejoinOldSite()
+		d.commitCondition(1, d.getAccount(1))
+		d.dropInSecondPromotion(func() {
+			require.Len(t, d.applyExports(), 2)
+			d.resolveFirstItems(1)
+		}, func() { d.commitCondition(1, d.getAccount(1)) })
+		require.Len(t, d.applyExports(), 2)
+		d.resolveFirstItems(1)
+		d.requireBalances(30, 170, 100)
+		d.resolveAllItems()
+		d.requireBalances(30, 20, 250)
+	})
+}
+
 // The first resolution omits its addition because of the retried put, so the second export has no part of that shard. The apply puts back
 // the resolution of the delete, and lists the first transaction with its addition.
 func TestDroppedResolutionOmitsAdditionAfterLaterDelete(t *testing.T) {
