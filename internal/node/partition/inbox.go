@@ -41,7 +41,7 @@ func (p *Partition) ReceiveFrame(header *wire.Header, payload []byte) error {
 // inboundItem is a Raft message that its stripe has not decoded yet. data refers to the frame.
 type inboundItem struct {
 	shard base.ShardID
-	// isLazy is set if no client waits for an item of the frame.
+	// isLazy is set if no client waits for this node to sync an item of the frame.
 	isLazy bool
 	// sender is the store that the frame came from.
 	sender base.StoreID
@@ -62,7 +62,7 @@ func (p *Partition) receiveShardMessages(sender *peer, payload []byte) error {
 			if data := reader.ReadBytes(); kind == itemMessage || acceptsEntries {
 				p.inbound = append(p.inbound, inboundItem{shard, isLazy, sender.Store, data})
 				if raft.IsAcknowledgment(data) {
-					sender.observeAcknowledgment(p.now, isLazy)
+					p.observeAcknowledgment(sender, shard)
 				}
 			}
 		case itemJob:

@@ -54,8 +54,9 @@ type peer struct {
 	contact contact
 	// acknowledgedAt is when the peer last acknowledged entries of any shard.
 	acknowledgedAt env.Instant
-	// promptlyAcknowledgedAt omits lazy frames, and so the entries that a learner has got through its relay.
-	promptlyAcknowledgedAt env.Instant
+	// voterAcknowledgedAt omits the shards in which the peer is a learner, whose entries may have come through a relay.
+	// It is zero for a peer of this site.
+	voterAcknowledgedAt env.Instant
 	// largestFrameSize is that of the largest recent frame of shard messages to the peer, sent at about largestFrameAt.
 	largestFrameSize int
 	largestFrameAt   env.Instant
@@ -97,15 +98,23 @@ func (p *Partition) SetPeer(id base.NodeID, state PeerState) {
 // GetSentSize returns the size of all frames of shard messages to a peer.
 func (p *Partition) GetSentSize(id base.NodeID) uint64 { return p.getPeer(id).sentSize }
 
-func (remote *peer) observeAcknowledgment(now env.Instant, isLazy bool) {
-	if remote.acknowledgedAt = now; !isLazy {
-		remote.promptlyAcknowledgedAt = now
+// observeAcknowledgment takes the sender's role from the configuration. frameFlagLazy cannot tell it: an acknowledgment needs
+// no sync, so a voter's frame has that flag too.
+func (p *Partition) observeAcknowledgment(sender *peer, shard base.ShardID) {
+	sender.acknowledgedAt = p.now
+	if sender.site == p.options.Self.Site || sender.voterAcknowledgedAt == p.now {
+		return
+	}
+	if r := p.findReplica(shard); r != nil && r.leadership != nil {
+		if member := r.group.GetConfig().FindNode(sender.id); member != nil && !member.IsLearner() {
+			sender.voterAcknowledgedAt = p.now
+		}
 	}
 }
 
-// GetAcknowledgedInstant returns when a peer last acknowledged entries as a prompt voter, or zero.
+// GetAcknowledgedInstant returns when a peer of the other site last acknowledged entries as a voter, or zero.
 func (p *Partition) GetAcknowledgedInstant(id base.NodeID) env.Instant {
-	return p.getPeer(id).promptlyAcknowledgedAt
+	return p.getPeer(id).voterAcknowledgedAt
 }
 
 // ForgetPeer handles a peer's restart: it leads nothing, and has lost the messages in flight.

@@ -18,6 +18,9 @@ import (
 // probePaddingSize exceeds a jumbo frame, so a padded Probe fills at least one packet.
 const probePaddingSize = 10 << 10
 
+// outageBacklogDuration is the time in which a link with 80% load carries the backlog of an outage of up to 3.75 s.
+const outageBacklogDuration = 3 * timing.StableAfter
+
 // Probe is a request, or the response that repeats its other fields.
 type Probe struct {
 	IsResponse bool
@@ -213,9 +216,15 @@ func (d *Detector) isOnlyLatePeer(now env.Instant, p *Peer) bool {
 	})
 }
 
+// hasSharedOutage reports whether p and another peer of its site have both become reachable within outageBacklogDuration.
+func (d *Detector) hasSharedOutage(now env.Instant, p *Peer) bool {
+	hasReturned := func(peer *Peer) bool { return peer.isProbed() && now.Sub(peer.reachableSince) < outageBacklogDuration }
+	return hasReturned(p) && slices.ContainsFunc(d.peers, func(other *Peer) bool { return other != p && other.Site == p.Site && hasReturned(other) })
+}
+
 // checkDataPath records a slow probe of p, and whether that degrades p. A saturated link delays only its busy connections, and
-// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while neither a response nor an
-// acknowledgment arrives, or with hasNarrowPath.
+// a change of voters would only move the backlog. A peer in the other site is therefore degraded only while no response arrives, or
+// with hasNarrowPath. If other peers show a fault of the link, an acknowledgment counts as a response.
 func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
 	if d.hasNarrowPath(now, p) {
 		p.dataPathFault.RecordMessage(now)
@@ -224,11 +233,14 @@ func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
 		return
 	}
 	p.slowProbe.RecordMessage(now)
-	timeout := timing.DegradedAfter
-	if d.isOnlyLatePeer(now, p) {
+	timeout, silence, isOnlyLatePeer := timing.DegradedAfter, p.dataPath.getSilence(now), d.isOnlyLatePeer(now, p)
+	if isOnlyLatePeer {
 		timeout = timing.SuspectTimeout + d.getExtension(p)
 	}
-	if p.Site == d.site || min(p.dataPath.getSilence(now), now.Sub(p.AcknowledgedAt)) > timeout {
+	if !isOnlyLatePeer || d.hasSharedOutage(now, p) {
+		silence = min(silence, now.Sub(p.AcknowledgedAt))
+	}
+	if p.Site == d.site || silence > timeout {
 		p.dataPathFault.RecordMessage(now)
 	}
 }

@@ -20,7 +20,7 @@ type Peer struct {
 	IsNeighbor bool
 	// Witness is the highest durable position seen from an incarnation of the peer that passed the rollback check.
 	Witness base.Witness
-	// AcknowledgedAt is when the peer last acknowledged entries, which share a connection with the probes.
+	// AcknowledgedAt is when a peer of the other site last acknowledged entries as a voter. Those share a connection with the probes.
 	AcknowledgedAt env.Instant
 
 	// heardIncarnation and heardSentAt identify the peer's latest heartbeat, which arrived at heardAt.

@@ -162,6 +162,27 @@ func TestSecondaryVoterWithBlockedPathAcrossLinkIsReplaced(t *testing.T) {
 	})
 }
 
+// The voter acknowledges an entry every 250 ms, which is a fifth of its load. No other connection rules out the link.
+func TestSecondaryVoterThatAcknowledgesSlowlyIsReplaced(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(3 * timing.StableAfter)
+		leader, voter := c.FindLeader(0), c.GetLayout(0)[topology.SlotSecondaryVoter]
+		limitSelectedConnections(c, 16_000, func(frame *sim.Frame) bool { return frame.From == leader && frame.To == voter })
+		var attempts []*sim.Attempt
+		for deadline := c.GetTime() + maxDataPathStall; c.GetTime() < deadline; c.RunFor(50 * time.Millisecond) {
+			attempts = append(attempts, c.StartAttempt(leader, simtest.NewIncompressibleShardPut(c, 0, 4000), c.CompleteOperation))
+		}
+		for index, attempt := range attempts {
+			require.NotNil(t, attempt.Response, "index=%d", index)
+			require.Equal(t, command.CodeOK, attempt.Response.Code)
+		}
+		require.Equal(t, base.InitialStateID, c.GetStateID())
+		c.Network.GetExtraDelay = nil
+	})
+}
+
 // maxPacketSize is the largest payload that passes a path with a wrong MTU.
 const maxPacketSize = 1400
 

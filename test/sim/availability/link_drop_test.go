@@ -26,13 +26,40 @@ func TestBacklogOnBusyLinkCrossesOnce(t *testing.T) {
 				options := sim.Options{
 					Seed: *simtest.FirstSeed + uint64(phase), NodeCount: 2, ShardCount: testCase.shardCount, CheckpointSize: testCase.checkpointSize,
 				}
-				simtest.RunScenario(t, options, func(c *sim.Cluster) { runDropOnBusyLink(t, c, testCase.valueSize, phase) })
+				simtest.RunScenario(t, options, func(c *sim.Cluster) {
+					runDropOnBusyLink(t, c, busyLinkDrop{valueSize: testCase.valueSize, capacityPercent: 150, phase: phase, duration: 2800 * time.Millisecond})
+				})
 			})
 		}
 	}
 }
 
-func runDropOnBusyLink(t *testing.T, c *sim.Cluster, valueSize int, phase time.Duration) {
+// The first probe after the drop waits behind the backlog for longer than timing.DegradedAfter. Until its response, only the
+// voter's acknowledgments show that the connection works.
+func TestVoterThatAcknowledgesBacklogKeepsVotes(t *testing.T) {
+	t.Parallel()
+	for _, shardCount := range []int{1, 16} {
+		for phase := time.Duration(0); phase < 250*time.Millisecond; phase += 130 * time.Millisecond {
+			t.Run(fmt.Sprintf("shardCount=%d phase=%v", shardCount, phase), func(t *testing.T) {
+				t.Parallel()
+				options := sim.Options{Seed: *simtest.FirstSeed + uint64(phase), NodeCount: 2, ShardCount: shardCount, CheckpointSize: 16 << 20}
+				simtest.RunScenario(t, options, func(c *sim.Cluster) {
+					runDropOnBusyLink(t, c, busyLinkDrop{valueSize: 8000, capacityPercent: 140, phase: phase, duration: 3 * time.Second})
+				})
+			})
+		}
+	}
+}
+
+type busyLinkDrop struct {
+	valueSize int
+	// capacityPercent is the capacity of each connection, relative to the value bytes on the busiest one.
+	capacityPercent int
+	phase, duration time.Duration
+}
+
+func runDropOnBusyLink(t *testing.T, c *sim.Cluster, drop busyLinkDrop) {
+	valueSize := drop.valueSize
 	writeInterval := time.Duration(valueSize) * time.Second / 400_000
 	c.WaitUntilSettled()
 	shardCount, configs := c.Options.ShardCount, map[base.ShardID]string{}
@@ -49,7 +76,7 @@ func runDropOnBusyLink(t *testing.T, c *sim.Cluster, valueSize int, phase time.D
 	crossesLink := func(frame *sim.Frame) bool {
 		return frame.From.Spec.Site == simtest.East && frame.To.Spec.Site != simtest.East
 	}
-	limitSelectedConnections(c, valueSize*int(time.Second/writeInterval)*maxShardCount/shardCount*3/2, crossesLink)
+	limitSelectedConnections(c, valueSize*int(time.Second/writeInterval)*maxShardCount/shardCount*drop.capacityPercent/100, crossesLink)
 
 	var attempts []*sim.Attempt
 	runWrites := func(duration time.Duration) {
@@ -58,9 +85,9 @@ func runDropOnBusyLink(t *testing.T, c *sim.Cluster, valueSize int, phase time.D
 			attempts = append(attempts, c.StartAttempt(c.FindLeader(shard), simtest.NewIncompressibleShardPut(c, shard, valueSize), c.CompleteOperation))
 		}
 	}
-	runWrites(6*time.Second + phase)
+	runWrites(6*time.Second + drop.phase)
 	heal, earlierCount := c.Network.CutLink(), len(attempts)
-	runWrites(2800 * time.Millisecond)
+	runWrites(drop.duration)
 	heal()
 	sentSize, getDelay := 0, c.Network.GetExtraDelay
 	c.Network.GetExtraDelay = func(frame *sim.Frame) time.Duration {
