@@ -218,9 +218,10 @@ func (p *Partition) callAfterApply(done func()) {
 	}
 }
 
-// isBackpressured reports whether the disk is too far behind for the node to accept more entries.
+// isBackpressured reports whether the disk is too far behind for the node to accept more entries. A checkpoint rewrites all
+// unapplied entries in one burst. Those say nothing about the disk, and can be the whole backlog of a link outage.
 func (p *Partition) isBackpressured() bool {
-	return p.log.GetBacklogCount() > maxLogBacklogCount ||
+	return p.log.CountNewBatches() > maxLogBacklogCount ||
 		slices.ContainsFunc(p.applyQueues, func(q *applyQueue) bool { return q.next.size > maxApplyBacklogSize })
 }
 

@@ -54,12 +54,14 @@ func (r checkpointReplica) GetGroup() *raft.Group          { return &r.group }
 func (r checkpointReplica) ArchiveEntries(maxCost int) int { return r.retainEntries(maxCost) }
 
 func (r checkpointReplica) RewriteRecords() {
-	// The state is unchanged. SaveHardState would make the next snapshot round visit every replica.
-	r.partition.log.SaveHardState(r.shard, r.group.GetID(), r.group.GetHardState())
-	applied, last := r.group.GetAppliedMeta().EntryID, r.group.GetLastID()
-	if last.Index > applied.Index {
-		r.getStripe().records.SaveEntries(r.shard, applied, r.group.GetUnappliedEntries(last.Index))
-	}
+	r.partition.log.SaveRewrite(func() {
+		// The state is unchanged. SaveHardState would make the next snapshot round visit every replica.
+		r.partition.log.SaveHardState(r.shard, r.group.GetID(), r.group.GetHardState())
+		applied, last := r.group.GetAppliedMeta().EntryID, r.group.GetLastID()
+		if last.Index > applied.Index {
+			r.partition.log.SaveEntries(r.shard, applied, r.group.GetUnappliedEntries(last.Index))
+		}
+	})
 }
 
 func (r checkpointReplica) SaveFlushedIndex(index base.LogIndex) {

@@ -148,6 +148,33 @@ func TestCheckpointArchivesEntriesOfLaggingMember(t *testing.T) {
 	require.Equal(t, state.ArchiveLast+1, c.leader.GetGroup(0).GetFirstIndex())
 }
 
+func TestOnlyNewEntriesCauseBackpressure(t *testing.T) {
+	c := newTestCluster(t)
+	c.secondary.isDisconnected, c.members[1].isDisconnected = true, true
+	put := command.Command{Writes: []command.Write{{Key: []byte("key"), Value: make([]byte, command.MaxValueSize)}}}
+	request := command.Request{Command: command.AppendCommand(nil, &put), Responder: c}
+	submitLargeWrite := func() {
+		c.leader.SubmitRequests(request)
+		c.leader.FlushReplicas()
+	}
+	for range 90 {
+		submitLargeWrite()
+		c.runUntilIdle()
+	}
+
+	c.leader.BeginCheckpoint(c.leader.flushStore).RunStep(1<<20, 0)
+	require.Greater(t, c.leader.log.GetBacklogCount(), maxLogBacklogCount)
+	submitLargeWrite()
+	require.Empty(t, c.responses, "the entries that a checkpoint logs again must cause no refusal")
+
+	c.runUntilIdle()
+	for writeCount := 0; len(c.responses) == 0; writeCount++ { // No log write starts during this loop.
+		require.Less(t, writeCount, 70)
+		submitLargeWrite()
+	}
+	require.Equal(t, command.CodeOverloaded, c.takeResponse().Code)
+}
+
 // FuzzReceiveShardMessages checks that no payload creates a replica of another store or of an unknown shard.
 func FuzzReceiveShardMessages(f *testing.F) {
 	localStore, senderStore := base.MakeStoreID(1, 1), base.MakeStoreID(2, 1)

@@ -36,6 +36,8 @@ type batch[Waiter any] struct {
 	payload   []byte
 	waiters   []Waiter
 	callbacks []func()
+	// isRewrite is set if Writer.SaveRewrite has opened the batch.
+	isRewrite bool
 }
 
 func (r *Buffer[Waiter]) getOpenBatch() *batch[Waiter] { return r.getBatchFor(0) }
@@ -52,7 +54,7 @@ func (r *Buffer[Waiter]) getBatchFor(size int) *batch[Waiter] {
 	}
 	last := len(r.spares) - 1
 	b := r.spares[last]
-	b.payload = append(b.payload[:0], byte(r.version))
+	b.payload, b.isRewrite = append(b.payload[:0], byte(r.version)), false
 	r.waiting, r.spares = append(r.waiting, b), slices.Delete(r.spares, last, last+1)
 	return b
 }

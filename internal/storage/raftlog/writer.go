@@ -109,6 +109,25 @@ func (w *Writer[Waiter]) CallAfterSync(done func()) {
 	w.deadline = 0
 }
 
+// SaveRewrite calls save, which must add only records that earlier batches already have.
+func (w *Writer[Waiter]) SaveRewrite(save func()) {
+	earlierCount := len(w.waiting)
+	save()
+	for _, b := range w.waiting[earlierCount:] {
+		b.isRewrite = true
+	}
+}
+
+// CountNewBatches is GetBacklogCount without the batches that SaveRewrite has opened.
+func (w *Writer[Waiter]) CountNewBatches() (count int) {
+	for _, b := range w.waiting {
+		if !b.isRewrite {
+			count++
+		}
+	}
+	return count
+}
+
 // GetBacklogCount returns the number of batches that have not been submitted.
 func (w *Writer[Waiter]) GetBacklogCount() int { return len(w.waiting) }
 
