@@ -227,6 +227,11 @@ func (r Rewinds) ComputePresence(record *RequestRecord, key []byte) Presence {
 	return max(r.evaluateRule(record.Scope.findRule(key), key), r.selectForRecord(record).evaluateEpoch(record.getExecution(), key, isExempt))
 }
 
+// HasCoveringRewind reports whether any of r covers the write of record in key, even if a later one has undone it.
+func (r Rewinds) HasCoveringRewind(record *RequestRecord, key []byte) bool {
+	return slices.ContainsFunc(r, func(rewind *Rewind) bool { return Rewinds{rewind}.ComputePresence(record, key) != PresenceKept })
+}
+
 // selectForRecord omits each Rewind whose versions exempt record.
 func (r Rewinds) selectForRecord(record *RequestRecord) Rewinds {
 	return slices.DeleteFunc(slices.Clone(r), func(rewind *Rewind) bool { return rewind.exemptsVersion(record.Result.Version) })

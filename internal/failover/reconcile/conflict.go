@@ -220,6 +220,9 @@ func (e *earlierConflicts) describeConflict(t *Transaction, result command.Resul
 	if result.Status == command.StatusApplied || result.Status == command.StatusApplicable && !isWithheld && !hasEarlier {
 		return nil, nil
 	}
+	if result.Status == command.StatusDiscarded { // Only a member of a rewind gets here, whose other members must not return either.
+		return &Conflict{Shard: t.Shard, Version: t.Version, Reason: ReasonRestoreDropped}, nil
+	}
 	conflict, err := e.describeKeys(t, result)
 	rewinds := command.Reapplication{Requests: t.listRewindRequests()}
 	// The shard checks the request ID of the end of a revert like a client's, although no client can retry it.

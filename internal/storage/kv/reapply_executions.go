@@ -43,7 +43,7 @@ func (s *reapplyShard) visitStoredSlots(requestID []byte, visit func(period uint
 	return nil
 }
 
-// markRewoundExecutions sets IsRewound in executions, which is parallel to records.
+// markRewoundExecutions sets IsRewound and MayHaveReturned in executions, which is parallel to records.
 func (s *reapplyShard) markRewoundExecutions(executions []reapply.Execution, records []command.RequestRecord, keys [][]byte) error {
 	if len(executions) == 0 {
 		return nil
@@ -60,6 +60,8 @@ func (s *reapplyShard) markRewoundExecutions(executions []reapply.Execution, rec
 		executions[index].IsRewound = slices.ContainsFunc(keys, func(key []byte) bool {
 			return rewinds.ComputePresence(&records[index], key) != command.PresenceKept
 		})
+		executions[index].MayHaveReturned = !executions[index].IsRewound && (records[index].IsImported ||
+			slices.ContainsFunc(keys, func(key []byte) bool { return rewinds.HasCoveringRewind(&records[index], key) }))
 	}
 	return err
 }

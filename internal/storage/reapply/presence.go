@@ -16,6 +16,8 @@ type Execution struct {
 	Version, EntryVersion base.Version
 	// IsRewound is set if a restore, a revert or a salvage may have removed one of its writes.
 	IsRewound bool
+	// MayHaveReturned is set if its writes are present, but may have been absent between a revert and a later revert or restore.
+	MayHaveReturned bool
 	// IsImported is set if a restore has stored the record. IsReapplied is set at least if an export has executed it as a
 	// multi-tag transaction, under these rules. Version is then that of the old site.
 	IsImported, IsReapplied bool
@@ -197,10 +199,10 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	}
 }
 
-// classifyEarlierExecution takes an execution that preceded t in the old site. If the shard still has its writes, a restore or a
-// revert that has had a conflict may have removed them there, and a resolution of t would then be the second execution.
+// classifyEarlierExecution takes an execution that preceded t in the old site. If the shard has its writes, the old site may have lacked
+// them: they have returned since, or a restore or a revert that has had a conflict removed them there. t would then be the second execution.
 func (t *Transaction) classifyEarlierExecution(execution Execution) presence {
-	if t.header.IsResolution() && !execution.IsRewound && t.state.mayHaveRewindConflict(t.header.Generation) {
+	if execution.MayHaveReturned || t.header.IsResolution() && !execution.IsRewound && t.state.mayHaveRewindConflict(t.header.Generation) {
 		return presenceUnknown
 	}
 	return presenceAbsent

@@ -166,6 +166,35 @@ func TestSecondExecutionReturnsAfterResolvedRevert(t *testing.T) {
 	})
 }
 
+func TestSecondExecutionIsRefusedAfterUndoneRevert(t *testing.T) {
+	for _, isTransfer := range []bool{false, true} {
+		t.Run(fmt.Sprint("transfer=", isTransfer), func(t *testing.T) {
+			runDisaster(t, func(d *disaster) {
+				beforeCredit := d.createRevertTarget()
+				var credit command.Request
+				if isTransfer {
+					credit = d.commitTransfer(0, 1, 10)
+				} else {
+					credit = d.commitWrites(d.makeAddition(1, 10))
+				}
+				d.waitUntilForgotten()
+				afterCredit := d.createRevertTarget()
+				d.commitRewind("", beforeCredit)
+				d.RunFor(3 * time.Second)
+				dropTransactions(d, promotion.PromoteOptions{}, func() {
+					require.False(t, d.retryRequest(credit).Result.Replayed)
+					d.RunFor(time.Second)
+				})
+				d.commitRewind("", afterCredit)
+
+				require.Len(t, d.applyExports(), 1)
+				require.Equal(t, []reconcile.Outcome{reconcile.OutcomePossiblyApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+				require.Equal(t, "110", d.readAllValues()[string(d.getAccount(1))])
+			})
+		})
+	}
+}
+
 // The resolution erases only one of the two additions of the retry.
 func TestResolutionRepeatsOnlyErasedWritesOfRetry(t *testing.T) {
 	runDisaster(t, func(d *disaster) {

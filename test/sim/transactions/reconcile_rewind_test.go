@@ -262,6 +262,23 @@ func TestRevertWithoutExportOfOneShardDoesNotReturn(t *testing.T) {
 	})
 }
 
+func TestApplyContinuesAfterDiscardedRevert(t *testing.T) {
+	runForEachRewindLoss(t, func(d *disaster, loseTransactions transactionLoss) {
+		target := d.createRevertTarget()
+		d.commitTransfer(0, 1, 10)
+		d.RunFor(3 * time.Second)
+		loseTransactions(d, promotion.PromoteOptions{}, func() { d.commitRewind("", target) })
+		lines := bytes.SplitAfter(d.getExports(), []byte("\n"))
+		d.exports.ApplyExport(bytes.Join(slices.DeleteFunc(lines, func(line []byte) bool { return bytes.Contains(line, []byte(`"shard":1,`)) }), nil))
+		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, slices.Compact(d.resolveItems(command.ReapplyDiscard, d.listOpenItems()...)))
+
+		require.Equal(d.t, []reconcile.Reason{reconcile.ReasonRestoreDropped}, d.applyExports())
+		require.Equal(d.t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, d.resolveItems(command.ReapplyDiscard, d.listOpenItems()...))
+		require.Empty(d.t, d.applyExports())
+		d.requireBalances(90, 110, 100)
+	})
+}
+
 // Each transfer needs the balance that the preceding revert has left.
 func TestTransfersAroundDroppedRevertsKeepTheirOrder(t *testing.T) {
 	t.Parallel()
