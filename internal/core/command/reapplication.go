@@ -199,6 +199,9 @@ type Reapplication struct {
 	IsRepair bool
 	// FollowsDiscardedRewind belongs to the ReapplyForce of a revert. Its writes lead to its target only from the result of the discarded one.
 	FollowsDiscardedRewind bool
+	// FollowsRefusedRewind is set if an earlier restore or revert of the export has not returned. That may have removed an
+	// execution of the same request, even without a write to its keys.
+	FollowsRefusedRewind bool
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -282,10 +285,10 @@ func (r *Reapplication) listVersions() [9]*base.Version {
 	}
 }
 
-func (r *Reapplication) listFlags() [11]*bool {
+func (r *Reapplication) listFlags() [12]*bool {
 	return [...]*bool{
 		&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection, &r.LacksRejections,
-		&r.IsRepair, &r.FollowsDiscardedRewind,
+		&r.IsRepair, &r.FollowsDiscardedRewind, &r.FollowsRefusedRewind,
 	}
 }
 

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
@@ -167,6 +168,7 @@ func (r *applyRun) followRewinds(t *Transaction) (isInstalled bool) {
 	if r.postponedReason != "" && t.withheldReason != ReasonShardUnavailable {
 		t.withheldReason, t.After, t.WithheldStatus = r.postponedReason, 0, 0
 	}
+	t.FollowsRefusedRewind = slices.ContainsFunc(r.rewinds[:r.segment], func(earlier *droppedRewind) bool { return r.commits[earlier].isRefused })
 	rewind := r.rewinds.findRewind(t.Shard, t.Version)
 	if rewind == nil || t.Part.IsSet() {
 		return false

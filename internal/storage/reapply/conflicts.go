@@ -290,7 +290,8 @@ func (t *Transaction) checkRejectedWrites(part *command.Reapplication) (conflict
 }
 
 // checkRewind refuses a revert that can build on a restore or a revert which had a conflict. It would let the retries of
-// present writes execute again.
+// present writes execute again. It also refuses a second execution that can depend on one.
 func (t *Transaction) checkRewind(part *command.Reapplication) (conflict, error) {
-	return conflict{status: selectStatus(t.progress.HasRewindConflict && part.HasRewindRequest(), command.StatusRefused)}, nil
+	isRefused := t.progress.HasRewindConflict && part.HasRewindRequest() || t.hasEarlierExecution
+	return conflict{status: selectStatus(isRefused, command.StatusRefused)}, nil
 }

@@ -63,6 +63,8 @@ type presence uint8
 
 const (
 	presenceAbsent presence = iota
+	// presenceEarlier is presenceAbsent beside the writes of an earlier execution, which a refused rewind may have removed in the old site.
+	presenceEarlier
 	presenceUnknown
 	// presencePart means that an attempt from before the promotion has written this part, which proves nothing about the others.
 	presencePart
@@ -115,6 +117,9 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	}
 	for _, execution := range executions {
 		t.presence = max(t.presence, t.classifyExecution(part, execution, &coverage))
+	}
+	if t.hasEarlierExecution = t.presence == presenceEarlier; t.hasEarlierExecution {
+		t.presence = presenceAbsent
 	}
 	switch {
 	case t.presence != presenceAbsent:
@@ -173,7 +178,7 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	}
 	isUnknownToOldSite := start != 0 && execution.Version > start || t.isDiverged(execution.Version) && !execution.IsImported
 	if hasRequestRecord && execution.PastEpochs.Precedes(part.Requests[0].PastEpochs, header.Generation) {
-		return t.classifyEarlierExecution(execution) // It has returned with a new version.
+		return t.classifyEarlierExecution(execution, false) // It has returned with a new version.
 	}
 	// A run whose decision a salvage has dropped may have installed the transaction.
 	isInstalled := header.IsResolution() && execution.Version == start && !execution.IsImported
@@ -187,7 +192,7 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 		if !hasRequestRecord && header.Part.WriteStep == command.UnwrittenStep && !execution.IsRewound {
 			return presenceUnknown // A delayed prepare can store the intent of a written part again, and a receipt names no attempt.
 		}
-		return t.classifyEarlierExecution(execution)
+		return t.classifyEarlierExecution(execution, execution.Version == start)
 	case execution.IsRewound:
 		return presenceUnknown
 	case isWhole:
@@ -199,13 +204,21 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 	}
 }
 
-// classifyEarlierExecution takes an execution that preceded t in the old site. If the shard has its writes, the old site may have lacked
-// them: they have returned since, or a restore or a revert that has had a conflict removed them there. t would then be the second execution.
-func (t *Transaction) classifyEarlierExecution(execution Execution) presence {
-	if execution.MayHaveReturned || t.header.IsResolution() && !execution.IsRewound && t.state.mayHaveRewindConflict(t.header.Generation) {
+// classifyEarlierExecution takes an execution that preceded t in the old site, or with isOwn the result of t that a restore has imported.
+// If the shard has its writes, the old site may have lacked them: they have returned since, or a restore or a revert that has had a
+// conflict removed them there. t would then be the second execution.
+func (t *Transaction) classifyEarlierExecution(execution Execution, isOwn bool) presence {
+	isResolution := t.header.IsResolution() // The work list does not store FollowsRefusedRewind.
+	switch {
+	case execution.IsRewound, isOwn && (!isResolution || !t.state.mayHaveRewindConflict(t.header.Generation)):
+		return presenceAbsent
+	case execution.MayHaveReturned, isResolution:
 		return presenceUnknown
+	case t.header.FollowsRefusedRewind:
+		return presenceEarlier
+	default:
+		return presenceAbsent
 	}
-	return presenceAbsent
 }
 
 // findUnexportedVersions returns the retained entries that the export of t does not know, and that may have executed its request.

@@ -75,6 +75,8 @@ type Transaction struct {
 	item     WorkItem
 	retries  Retries
 	presence presence
+	// hasEarlierExecution is set if loadPresence has found presenceEarlier.
+	hasEarlierExecution bool
 	// diverged has the versions of the diverged entries, also in a resolution.
 	diverged VersionRange
 	// lastRetry is the result of findLastRetry.

@@ -166,6 +166,44 @@ func TestSecondExecutionReturnsAfterResolvedRevert(t *testing.T) {
 	})
 }
 
+// The revert removes two additions that cancel, so it has no write in their shard.
+func TestSecondExecutionWaitsForRevertThatLeavesItsKeyUnchanged(t *testing.T) {
+	expectedOutcomes := map[command.ReapplyAction]reconcile.Outcome{command.ReapplyDiscard: reconcile.OutcomePossiblyApplied, command.ReapplyForce: reconcile.OutcomeApplied}
+	expectedBalances := map[command.ReapplyAction]string{command.ReapplyDiscard: "100", command.ReapplyForce: "110"}
+	for action, expectedOutcome := range expectedOutcomes {
+		for _, isTransfer := range []bool{false, true} {
+			t.Run(fmt.Sprintf("action=%d,transfer=%t", action, isTransfer), func(t *testing.T) {
+				runDisaster(t, func(d *disaster) {
+					commitCredit := func(amount int64) command.Request {
+						if isTransfer {
+							return d.commitTransfer(0, 1, amount)
+						}
+						return d.commitWrites(d.makeAddition(1, amount))
+					}
+					target := d.createRevertTarget()
+					credit := commitCredit(10)
+					commitCredit(-10)
+					d.commitWrites(d.makeAddition(2, 1))
+					d.waitUntilForgotten()
+					d.RunFor(3 * time.Second)
+					dropTransactions(d, promotion.PromoteOptions{}, func() {
+						d.commitRewind("", target)
+						require.False(t, d.retryRequest(credit).Result.Replayed)
+						d.RunFor(time.Second)
+					})
+					d.commitWrites(d.makeNote(2, "unrelated", "1"))
+					d.applyExports()
+					require.Equal(t, "100", d.readAllValues()[string(d.getAccount(1))])
+
+					d.resolveWithRewinds(action, slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return !item.HasRewind })...)
+					require.Equal(t, []reconcile.Outcome{expectedOutcome}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
+					require.Equal(t, expectedBalances[action], d.readAllValues()[string(d.getAccount(1))])
+				})
+			})
+		}
+	}
+}
+
 func TestSecondExecutionIsRefusedAfterUndoneRevert(t *testing.T) {
 	for _, isTransfer := range []bool{false, true} {
 		t.Run(fmt.Sprint("transfer=", isTransfer), func(t *testing.T) {
