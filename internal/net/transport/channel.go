@@ -27,9 +27,6 @@ const (
 	maxRecordSize = 16 << 10
 )
 
-// maxBacklogSizes bounds the unsent bytes of each lane of a peer. One frame may exceed the bound.
-var maxBacklogSizes = [env.LaneCount]int{env.LaneControl: 8 << 20, env.LaneForeground: 32 << 20, env.LaneBulk: 32 << 20}
-
 // connection is an established peer connection. It carries frames in both directions.
 type connection struct {
 	socket *poller.Socket
@@ -59,6 +56,8 @@ type channel struct {
 	queueStartedAt  time.Time
 	cancelDial      context.CancelFunc
 	scratch         []byte
+	// excessSize is the part of Transport.excessSize that current had at the last updateExcessSizeLocked.
+	excessSize int
 }
 
 func (c *channel) isUsableLocked() bool { return c.current != nil && !c.isStalled }
@@ -68,7 +67,7 @@ func (c *channel) sendFrame(frame []byte) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isUsableLocked() {
-		if c.current.socket.GetBacklogSize() >= maxBacklogSizes[c.lane] {
+		if !c.hasRoomLocked(frame) {
 			return false
 		}
 		if c.writeLocked(c.encodeFrameLocked(frame)) {
@@ -125,6 +124,7 @@ func (c *channel) resumeLocked() {
 func (c *channel) checkProgress(now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.updateExcessSizeLocked()
 	if now.Sub(c.queueStartedAt) >= queueLifetime {
 		c.oldQueue, c.queue, c.queueStartedAt = c.queue, nil, now
 	}

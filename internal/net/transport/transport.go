@@ -67,6 +67,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	counters   [env.LaneCount]laneCounters
 	refusalLog rate.Sometimes
+	// excessSize is the sum of the unsent bytes by which the connections exceed maxBacklogSizes.
+	excessSize atomic.Int64
 	// newConnection has a value from each established connection until restartDials takes it.
 	newConnection chan struct{}
 
