@@ -94,5 +94,10 @@ func (s *scenario) importWithoutLastStore(p *promotion, voter, learner *sim.Proc
 	for _, node := range s.GetSiteNodes(p.fencedSite) {
 		arguments = append(arguments, node.String())
 	}
-	s.requireSuccess(s.runWithSignals(arguments...), nil)
+	// The command cannot know that learner is off, and no controller has granted it a lease since the promotion.
+	result := s.runWithSignals(arguments...)
+	if result.exitCode == 0 || !containsAny(result.stderr, "node "+learner.String()+" may have had no contact with the controllers since a promotion") {
+		s.Failf("I11: %s has had no controller since the promotion, expected a refusal: %s", learner, result)
+	}
+	s.requireSuccess(s.runWithSignals(append(arguments, "--confirm-powered-off="+sim.ClusterName)...), nil)
 }
