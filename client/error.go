@@ -79,7 +79,8 @@ type Outcome string
 
 const (
 	// OutcomeNotApplied means that no attempt of this call was applied, or ever will be. Only with
-	// [Error.IsRejection] does that include the earlier calls with the same request ID.
+	// [Error.IsRejection] and another code than [CodeRequestIDReused] does that include the earlier calls with the
+	// same request ID.
 	OutcomeNotApplied Outcome = "not-applied"
 	// OutcomeUnknown means that the write may have been applied, or may still be. Repeat it with
 	// [Error.RequestID] to find out.
@@ -114,6 +115,9 @@ type Error struct {
 	// still be applied. The rejection of the first call with an ID is then final. Outside sync mode, each rejection of a
 	// write with a RequestID and without IfRecoveryToken has an unknown outcome.
 	IsCallNotApplied bool
+	// ReliesOnToken is set on a rejection with [OutcomeNotApplied] that would have IsCallNotApplied without
+	// IfRecoveryToken. It does not cover an earlier gRPC or HTTP call that had no token.
+	ReliesOnToken bool
 	// BothSites is set if a replica in each site holds the rejection.
 	BothSites bool
 	// RecoveryToken is as in [WriteResult], for a rejection and for [CodeNotFound].

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -8,8 +9,8 @@ import (
 	"github.com/puvela/twinkv/internal/net/router"
 )
 
-// classifyRejection sets Outcome and IsCallNotApplied of rejection. A committed rejection settles all attempts with its
-// request ID, unless a recovery can drop it and then apply one.
+// classifyRejection sets Outcome, IsCallNotApplied and ReliesOnToken of rejection. A committed rejection settles all
+// attempts with its request ID, unless a recovery can drop it and then apply one.
 func (c *writeCall) classifyRejection(rejection *Error, outcome router.Outcome) {
 	response, claim := outcome.Response, c.Request.Claim
 	// No leader of this generation has accepted an earlier one's token, and `dr reconcile apply` honors the rejection.
@@ -27,12 +28,15 @@ func (c *writeCall) classifyRejection(rejection *Error, outcome router.Outcome) 
 	case hasEarlierAttempt && (mayPromotionDrop || response.MayBeRevived):
 		rejection.Outcome = OutcomeUnknown
 	case c.HasGeneratedID: // No earlier call has that ID.
+	case rejection.Code == CodeRequestIDReused: // It covers only this call, and a repetition cannot succeed.
 	case response.MayBeRevived || mayPromotionDrop && mayEarlierCallArrive:
 		rejection.Outcome, rejection.IsCallNotApplied = OutcomeUnknown, true
 		rejection.Message += "; this call is not applied, but a recovery may apply an earlier call with its request ID"
 		if !response.MayBeRevived {
-			rejection.Message += " that also lacks if_recovery_token"
+			rejection.Message += fmt.Sprintf(" that also lacks if_recovery_token (recovery_token=%d)", rejection.RecoveryToken)
 		}
+	default:
+		rejection.ReliesOnToken = mayPromotionDrop
 	}
 }
 

@@ -4,6 +4,7 @@ import copy
 import http.client
 import itertools
 import json
+import os
 import subprocess
 import threading
 import time
@@ -121,6 +122,33 @@ class RetryTest(unittest.TestCase):
             with mock.patch("os.getpid", return_value=0):  # As after a fork.
                 self.assertRaises(OutcomeUnknownError, client.commit, inherited)
             server.shutdown()
+
+    def test_parent_shares_request_id_with_forked_process(self):
+        """A fork matters only if the child uses the transaction."""
+        def commit_inherited(client, transaction):
+            self.assertRaises(OutcomeUnknownError, client.commit, transaction)
+
+        for use_in_child, child_responses, expected_error in [
+            (commit_inherited, ["504 timeout outcome-unknown 7"], OutcomeUnknownError),
+            (lambda _, transaction: copy.deepcopy(transaction), [], OutcomeUnknownError),
+            (lambda client, _: client.put("other", ""), ["200"], RejectedError),
+        ]:
+            with self.subTest(child_responses=child_responses), ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server:
+                server.requests, server.responses = [], [*child_responses, "412 condition_failed outcome-unknown 7 call_not_applied"]
+                client, transaction = Client([f"http://127.0.0.1:{server.server_port}"], retry_timeout=0), Transaction().add(b"\x01", 1)
+                if not (process_id := os.fork()):
+                    exit_code = 1
+                    try:
+                        use_in_child(client, transaction)
+                        exit_code = 0
+                    finally:
+                        os._exit(exit_code)
+                threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+                wait_status = os.waitpid(process_id, 0)[1]
+                with self.assertRaises(TwinkvError) as raised:
+                    client.commit(transaction)
+                server.shutdown()
+                self.assertEqual((0, expected_error), (wait_status, type(raised.exception)))
 
     def test_wait_for_connection_cannot_outlast_window(self):
         with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, mock.patch("twinkv_client.time", wraps=time) as clock:

@@ -20,6 +20,7 @@ import (
 )
 
 // startRejectingCluster returns a cluster of one shard with layout, whose first node answers each write with response.
+// Its default status is a failed condition.
 func startRejectingCluster(t *testing.T, layout topology.Layout, response command.Response) *servertest.Cluster {
 	cluster := servertest.StartWithLayouts(t, topology.SlotCount, []topology.Layout{layout})
 	upgraded := *cluster.Nodes[0].GetTopology()
@@ -27,7 +28,9 @@ func startRejectingCluster(t *testing.T, layout topology.Layout, response comman
 	for _, node := range cluster.Nodes {
 		node.Topology.Store(&upgraded)
 	}
-	response.Result.Status = command.StatusConditionFailed
+	if response.Result.Status == 0 {
+		response.Result.Status = command.StatusConditionFailed
+	}
 	cluster.Nodes[0].Intercept(func(*command.Request, func() *command.Response) *command.Response { return new(response) })
 	return cluster
 }
@@ -103,22 +106,68 @@ func TestGoRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 	}
 }
 
+// The CLI prints only the message, and a repetition needs the token.
+func TestRejectionWithoutTokenNamesToken(t *testing.T) {
+	t.Parallel()
+	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
+	_, err := cluster.Connect(client.Options{}).Put(t.Context(), []byte("a"), nil, client.IfAbsent(), client.WithRequestID([]byte("id")))
+	require.ErrorContains(t, err, "recovery_token=100000000")
+}
+
+func TestReusedRequestIDIsNotAppliedOutsideSync(t *testing.T) {
+	t.Parallel()
+	for _, mayBeRevived := range []bool{false, true} {
+		response := command.Response{MayBeRevived: mayBeRevived, Result: command.Result{Status: command.StatusRequestIDReused}}
+		store := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, response).Connect(client.Options{})
+		_, err := store.Put(t.Context(), []byte("a"), nil, client.WithRequestID([]byte("id")))
+		require.ErrorContains(t, err, "request_id_reused (not-applied)")
+	}
+}
+
 // The first call with a generated request ID gets call_not_applied, so its rejection is final.
 func TestPythonClientAcceptsCallNotApplied(t *testing.T) {
 	t.Parallel()
-	const script = `
+	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{MayBeRevived: true})
+	require.Contains(t, commitRejectedWriteInPython(t, cluster, "if_recovery_token=100000000"), "RejectedError")
+}
+
+// The token that the client adds says nothing about an earlier call of another interface.
+func TestPythonRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
+	t.Parallel()
+	twoSites, oneSite := topology.Layout{1, 2, 3, 4}, topology.Layout{1, 2}
+	for name, test := range map[string]struct {
+		layout                   topology.Layout
+		isInBothSites            bool
+		arguments, expectedError string
+	}{
+		"async":                      {twoSites, false, `"id"`, "OutcomeUnknownError"},
+		"async with a token":         {twoSites, false, `"id", if_recovery_token=100000000`, "RejectedError"},
+		"async without a request ID": {twoSites, false, "", "RejectedError"},
+		"both sites":                 {twoSites, true, `"id"`, "RejectedError"},
+		"one site":                   {oneSite, false, `"id"`, "RejectedError"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startRejectingCluster(t, test.layout, command.Response{BothSites: test.isInBothSites})
+			require.Contains(t, commitRejectedWriteInPython(t, cluster, test.arguments), test.expectedError)
+		})
+	}
+}
+
+// commitRejectedWriteInPython returns the class and the text of the error of a Transaction with arguments.
+func commitRejectedWriteInPython(t *testing.T, cluster *servertest.Cluster, arguments string) string {
+	script := `
 import sys
 from twinkv_client import Client, Transaction, TwinkvError
+client = Client([sys.argv[1]], retry_timeout=5)
 try:
-    Client([sys.argv[1]], retry_timeout=5).commit(Transaction(if_recovery_token=100000000).require_absent("a").put("a", "1"))
+    client.commit(Transaction(` + arguments + `).require_absent("a").put("a", "1"))
 except TwinkvError as error:
     print(type(error).__name__, error)
 `
-	node := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{MayBeRevived: true}).Nodes[0]
-	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script, "http://"+node.Addresses.HTTP)
+	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script, "http://"+cluster.Nodes[0].Addresses.HTTP)
 	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python")
 	output, err := python.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "code=condition_failed")
-	require.Contains(t, string(output), "RejectedError")
+	return string(output)
 }

@@ -28,6 +28,7 @@ A design that was not built: the controllers store the time of each recovery tha
 
 **Other interfaces.** The first fix applied only to forwarded calls, so a retry through the CLI or the Go client was still called final. Those cannot know how an earlier call was sent either, and now follow the same rule.
 A Go program whose calls all come from the Go client gets a final answer by repeating with the error's token, as the ledger example does. The client cannot do that by itself, because that repetition asserts how the earlier calls were sent.
+Python and Java [followed](http-clients-vouch-for-tokenless-call.md). The rule also made `request_id_reused` [unknown](reused-request-id-unknown-outside-sync.md).
 
 **Test.** `TestGoRejectionWithoutTokenIsFinalOnlyForItsCall`, `TestRejectionIsNotFinalIfLateCallWithoutTokenCanApply`, `TestGRPCRejectionWithoutTokenIsFinalOnlyForItsCall`, and `TestRejectionWithoutTokenIsFinalUnlessPromotionCanDropIt` on real processes.
 

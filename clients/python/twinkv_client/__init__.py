@@ -6,6 +6,7 @@ import base64
 import contextlib
 import http.client
 import json
+import mmap
 import os
 import queue
 import random
@@ -39,6 +40,8 @@ _RETRYABLE_CODES = {
 }
 _FEED_RECONNECT_DELAY_SECONDS = 0.1
 _Result = TypeVar("_Result")
+# Shared memory, which changes before a forked process sends or copies an inherited Transaction. A fork in C runs no hook of os.register_at_fork.
+_inherited_use_marker = mmap.mmap(-1, 8)
 
 
 class TwinkvError(Exception):
@@ -210,18 +213,28 @@ class Transaction:
             "conditions": [], "writes": [], "request_id": self.request_id,
             "require_both_sites": require_both_sites, "if_recovery_token": if_recovery_token,
         }
-        self._requires_token = if_recovery_token != 0
+        self._has_generated_id, self._requires_token = not request_id, if_recovery_token != 0
         self._has_unknown_attempt = self._had_unknown_attempt = False
         # The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended.
         self._window_start = self._window_start_time = 0.0
         self._cluster_id = ""  # The cluster that has issued the recovery token.
         self._window_cluster_id = ""  # Its value at _window_start.
-        # The process in which only this object can have sent the request ID, or None.
+        # The process that has generated the request ID, or None if the caller or a copy has that ID too.
         self._owner_process_id = None if request_id else os.getpid()
+        self._initial_marker = _inherited_use_marker[:]
 
     def __getstate__(self) -> dict[str, Any]:
+        self._report_inherited_use()
         self._owner_process_id = None  # A copy sends the same request ID.
         return vars(self)
+
+    def _report_inherited_use(self) -> None:
+        if self._owner_process_id not in (None, os.getpid()):
+            _inherited_use_marker[:] = os.urandom(len(_inherited_use_marker))
+
+    def _owns_request_id(self) -> bool:
+        """Returns True if only this object, in this process, can have sent the request ID."""
+        return self._owner_process_id == os.getpid() and self._initial_marker == _inherited_use_marker[:]
 
     def _append_element(self, list_name: str, key: bytes | str, **fields: Any) -> Transaction:
         self._document[list_name].append(_encode_field("key", key) | {name: value for name, value in fields.items() if value is not None})
@@ -265,6 +278,7 @@ class Transaction:
         self._document["if_recovery_token"] = self._document["if_recovery_token"] or recovery_token
 
     def _start_attempt(self) -> None:
+        self._report_inherited_use()
         if not self._has_unknown_attempt:
             self._window_start, self._window_start_time = time.monotonic(), time.time()
             self._window_cluster_id = self._cluster_id
@@ -278,18 +292,22 @@ class Transaction:
 
     def _record_failure(self, cluster_id: str, details: dict[str, Any]) -> bool:
         """Returns True for a rejection that a further attempt must confirm or can overcome."""
+        if details.get("relies_on_token") and not (self._has_generated_id or self._requires_token):
+            # This client has added the token, which an earlier call of another interface may have lacked.
+            details.update(outcome="outcome-unknown", call_not_applied=True)
         is_rejection, is_unknown = details["code"] in _REJECTION_CODES, details["outcome"] != "not-applied"
         if details["code"] == "recovery_token_changed" and self._had_unknown_attempt and cluster_id not in ("", self._window_cluster_id):
             return False  # A server of an earlier release has had an attempt, and may have belonged to another cluster.
+        owns_request_id = self._owns_request_id()
         # No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
         is_decided = not is_unknown or (bool(details.get("call_not_applied")) and not self._had_unknown_attempt)
-        is_unknown = not is_decided or (is_unknown and self._owner_process_id != os.getpid())
+        is_unknown = not is_decided or (is_unknown and not owns_request_id)
         # Only a final rejection also covers the earlier attempts.
         self._has_unknown_attempt = is_unknown or (self._had_unknown_attempt and not is_rejection)
-        if details["code"] == "recovery_token_changed" and not self._requires_token:
+        if details["code"] == "recovery_token_changed" and not self._requires_token and (owns_request_id or not is_unknown):
             self._document["if_recovery_token"] = details["recovery_token"]
-            return True
-        if is_rejection and is_decided:
+            return owns_request_id  # Otherwise the recovery may have dropped the final rejection of another call, of which only the caller knows.
+        if is_rejection and not is_unknown:
             self._requires_token = True  # A repetition after a recovery must not revive it.
         return is_rejection and not is_decided
 

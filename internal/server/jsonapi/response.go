@@ -39,6 +39,7 @@ type Error struct {
 	Code            client.Code    `json:"code"`
 	Outcome         client.Outcome `json:"outcome"`
 	CallNotApplied  bool           `json:"call_not_applied,omitzero"`
+	ReliesOnToken   bool           `json:"relies_on_token,omitzero"`
 	Message         string         `json:"message"`
 	RequestID       string         `json:"request_id,omitempty"`
 	FailedCondition *int           `json:"failed_condition,omitempty"`
@@ -122,7 +123,7 @@ func MakeItem(item client.Item) Item {
 // MakeError converts failure.
 func MakeError(failure *client.Error) Error {
 	result := Error{Code: failure.Code, Outcome: failure.Outcome, Message: failure.Message, RequestID: string(failure.RequestID)}
-	result.RecoveryToken, result.CallNotApplied = failure.RecoveryToken, failure.IsCallNotApplied
+	result.RecoveryToken, result.CallNotApplied, result.ReliesOnToken = failure.RecoveryToken, failure.IsCallNotApplied, failure.ReliesOnToken
 	if failure.IsRejection {
 		result.StateID, result.BothSites = failure.StateID, &failure.BothSites
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -50,7 +51,12 @@ func TestPausedProxyAppliesNoRejectedWriteAfterPromotion(t *testing.T) {
 	f.WaitForMode("async")
 	for _, key := range []string{"grpc", "http"} {
 		f.RunCommand("put", key, "other")
-		f.RequireRefusal(6, "condition_failed (outcome-unknown", "put", key, "", "--if-absent", "--request-id", key)
+		insert := []string{"put", key, "", "--if-absent", "--request-id", key}
+		f.RequireRefusal(6, "condition_failed (outcome-unknown", insert...)
+		// Only a final rejection obliges the resumed proxy.
+		token := regexp.MustCompile(`recovery_token=(\d+)`).FindStringSubmatch(f.TryCommand(insert...).Stderr)
+		require.NotNil(t, token)
+		f.RequireRefusal(5, "condition_failed (not-applied)", append(insert, "--if-recovery-token", token[1])...)
 	}
 	require.NoError(t, f.Cluster.KillProcesses(f.Context, devcluster.SiteEast))
 	f.RunCommand("dr", "fence", "--confirm-primary-fenced", devcluster.ClusterName, "--no-evidence")

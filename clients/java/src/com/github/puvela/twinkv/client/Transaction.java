@@ -152,6 +152,11 @@ public final class Transaction implements Operation {
 
   /** Returns true for a rejection that a further attempt must confirm or can overcome. */
   boolean recordFailure(String responseClusterId, JsonObject details) {
+    if (getFlag(details, "relies_on_token") && !hasGeneratedId && !requiresToken) {
+      // This client has added the token, which an earlier call of another interface may have lacked.
+      details.addProperty("outcome", "outcome-unknown");
+      details.addProperty("call_not_applied", true);
+    }
     String code = details.get("code").getAsString();
     boolean isRejection = REJECTION_CODES.contains(code);
     boolean isUnknown = !details.get("outcome").getAsString().equals("not-applied");
@@ -159,15 +164,19 @@ public final class Transaction implements Operation {
       return false; // A server of an earlier release has had an attempt, and may have belonged to another cluster.
     }
     // No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
-    boolean isDecided = !isUnknown || details.has("call_not_applied") && details.get("call_not_applied").getAsBoolean() && !hadUnknownAttempt;
+    boolean isDecided = !isUnknown || getFlag(details, "call_not_applied") && !hadUnknownAttempt;
     isUnknown = !isDecided || isUnknown && !hasGeneratedId;
     // Only a final rejection also covers the earlier attempts.
     hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
-    if (code.equals("recovery_token_changed") && !requiresToken) {
+    if (code.equals("recovery_token_changed") && !requiresToken && (hasGeneratedId || !isUnknown)) {
       recoveryToken = details.get("recovery_token").getAsLong();
-      return true;
+      return hasGeneratedId; // Otherwise the recovery may have dropped the final rejection of another call, of which only the caller knows.
     }
-    requiresToken |= isRejection && isDecided; // A repetition after a recovery must not revive it.
+    requiresToken |= isRejection && !isUnknown; // A repetition after a recovery must not revive it.
     return isRejection && !isDecided;
+  }
+
+  private static boolean getFlag(JsonObject details, String name) {
+    return details.has(name) && details.get(name).getAsBoolean();
   }
 }
