@@ -1,13 +1,16 @@
 package server_test
 
 import (
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
 
@@ -39,4 +42,56 @@ func TestPythonClientReadsRefusalOfOversizedRequest(t *testing.T) {
 	}
 	require.Equal(t, "limit_exceeded", commitValues("5"))
 	require.Equal(t, "limit_exceeded", commitValues("64")) // The body exceeds the socket buffers.
+}
+
+// listWriteResultsInPython returns the result of a write at a server below an intermediate, first with the revocation lists of issuers,
+// a Python dictionary, and then with another list of the intermediate appended. The statement appendList prints that list to file.
+func listWriteResultsInPython(t *testing.T, issuers, appendList string) (firstResult, appendedListResult string) {
+	script := `
+from drivers import start_driver
+from test_endpoints import TrustTest
+fixture = TrustTest()
+def print_write_result(url: str) -> None:
+    with start_driver("python", [url], str(fixture.directory)) as run_command:
+        print(run_command("add")[0])
+def run_authority(arguments: str) -> str:
+    return fixture.run_openssl("ca -config ca.conf -cert intermediate.crt -keyfile intermediate.key " + arguments)
+try:
+    fixture.setUp()
+    server = fixture.start_server(fixture.directory / "chained")
+    fixture.write_authority_file(` + issuers + `)
+    print_write_result(server.url)
+    with open(fixture.directory / "ca.crt", "a") as file:
+        ` + appendList + `
+    print_write_result(server.url)
+finally:
+    fixture.doCleanups()
+`
+	devtest.FindProgram(t, "openssl")
+	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script)
+	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python:../../clients/test")
+	var stderr strings.Builder
+	python.Stderr = &stderr
+	output, err := python.Output()
+	require.NoError(t, err, stderr.String())
+	firstResult, appendedListResult, _ = strings.Cut(strings.TrimSpace(string(output)), "\n")
+	require.Contains(t, []string{"ok applied", "connection_failed not-applied"}, appendedListResult)
+	return firstResult, appendedListResult
+}
+
+// Neither list revokes a certificate.
+func TestKnownIssuePythonClientRefusesSecondRevocationList(t *testing.T) {
+	t.Parallel()
+	firstResult, appendedListResult := listWriteResultsInPython(t, `{"intermediate": []}`, `file.write(run_authority("-gencrl"))`)
+	require.Equal(t, "ok applied", firstResult)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "ok applied", appendedListResult) })
+}
+
+// The appended list has a higher number and the same thisUpdate, and revokes the server.
+func TestKnownIssuePythonClientIgnoresRevocationListOfSameSecond(t *testing.T) {
+	t.Parallel()
+	firstResult, appendedListResult := listWriteResultsInPython(t, `{"root": [], "intermediate": []}`,
+		`run_authority("-revoke chained.crt"); file.write(run_authority("-gencrl -crl_lastupdate 20200101000000Z"))`)
+	require.Equal(t, "ok applied", firstResult)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "connection_failed not-applied", appendedListResult) })
 }

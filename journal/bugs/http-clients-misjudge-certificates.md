@@ -10,4 +10,4 @@
 
 **Test.** `test_load_balancer_needs_no_role` and `test_revocation_lists_cover_intermediate`.
 
-**Cost.** With several lists, Python [refused](python-refuses-second-revocation-list.md) a chain of which one authority has none.
+**Cost.** With several lists, Python refuses a chain of which one authority has none.

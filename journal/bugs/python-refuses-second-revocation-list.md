@@ -1,19 +1,13 @@
-# Python refused every node after a second revocation list was appended
+# Python refuses every node after a second revocation list of one intermediate
 
-**Found by** a model-run independent test.
-
-**How it showed.** `ca.crt` had two lists of the intermediate that issued the nodes' certificates, and none of the root. Each call failed as `connection_failed`.
-
-**Cause.** Python shows only the number of lists in a context. With several, the client made OpenSSL check the whole chain, which needs a list from each authority.
-
-**Fix.** If that check lacks a list, the client repeats the handshake and checks only the leaf. It accepts that if the server has presented the same chain, with at most one intermediate: the missing list is then the one that could revoke that intermediate.
-
-| Rejected option | Reason |
-|---|---|
-| Change the context to the leaf check after such a failure | One server could end the check of intermediates for all |
-| Accept any second handshake | The holder of a revoked intermediate can present a chain without a list first, and the revoked one second |
-| Parse `ca.crt` | The client gets a context, and no path |
-
-**Test.** `test_later_revocation_list_can_be_appended` and `test_missing_list_hides_no_revoked_intermediate` in clients/test/test_endpoints.py.
-
-**Cost.** With such a file, each new connection takes two handshakes. The chain comes from methods that are private before Python 3.13, and without them the client refuses the server.
+- **Found by** an independent model-run test of 1d666161, which introduced it.
+- **Symptom.** An intermediate authority has issued the nodes' certificates, and `ca.crt` has its revocation list but not the root's. Once a newer list of that intermediate is appended,
+  each request of the Python client fails with `connection_failed`. Java connects.
+- **Cause**, suspected. `Client` selects `VERIFY_CRL_CHECK_CHAIN` if the context has several lists, whatever their issuers. That flag needs the root's list too.
+- **Open.** The proposed fix selects the flag by the number of distinct issuers. `SSLContext` exposes only the number of lists, so the client would have to read them itself.
+  The manual now says that a new list replaces the earlier one.
+- **Attempt**, b72a6225, undone. If the check of the chain lacked a list, the client repeated the handshake with the check of the leaf, for the same chain with at most one intermediate. A model-run independent test found two faults:
+  - OpenSSL uses one list of each issuer. The client trusted a node that the later list revokes if both had the same `thisUpdate`, or if the later one had expired or was not yet valid. Before, it had refused every node.
+  - The client changed the flags of the shared context for each handshake. A fork at that moment left the check of the chain in the child, whose connections then always failed: 5 of 150 children.
+- **Also open.** With a list of each authority, the first fault predates that attempt. A context does not expose its lists, so the client can neither merge them nor notice two of one issuer.
+- **Test.** `TestKnownIssuePythonClientRefusesSecondRevocationList` and `TestKnownIssuePythonClientIgnoresRevocationListOfSameSecond`.

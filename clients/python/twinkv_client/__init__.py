@@ -20,7 +20,6 @@ from typing import Any, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
 from ._endpoints import PROBE_TIMEOUT_SECONDS, EndpointSelector, Route
-from ._tls import NodeConnection
 
 __all__ = [
     "BatchResult", "Change", "Client", "FeedBatch", "FeedWrite", "Item", "OutcomeUnknownError", "Part", "RejectedError", "Transaction",
@@ -39,6 +38,7 @@ _RETRYABLE_CODES = {
     "overloaded", "timeout", "unavailable", "no_majority", "secondary_unavailable", "writes_held", "closed", "canceled", "cluster_changed",
 }
 _FEED_RECONNECT_DELAY_SECONDS = 0.1
+_NON_NODE_ROLES = {"monitor", "read", "write", "operator", "arbiter"}
 _Result = TypeVar("_Result")
 # Shared memory, which changes before a forked process sends or copies an inherited Transaction. A fork in C runs no hook of os.register_at_fork.
 _inherited_use_marker = mmap.mmap(-1, 8)
@@ -351,6 +351,9 @@ class Client:
         if not 0 <= retry_timeout <= _MAX_RETRY_TIMEOUT_SECONDS:
             raise ValueError(f"retry_timeout={retry_timeout}, expected from 0 to {_MAX_RETRY_TIMEOUT_SECONDS}")
         self._ssl_context, self._retry_timeout, self._call_timeout, self._report_retry = ssl_context, retry_timeout, call_timeout, report_retry
+        if ssl_context and (list_count := ssl_context.cert_store_stats()["crl"]):  # OpenSSL ignores the revocation lists of a cafile by default.
+            # Each flag needs a list for each certificate that it checks. A single list must be the leaf's, and then revokes no intermediate.
+            ssl_context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF if list_count == 1 else ssl.VERIFY_CRL_CHECK_CHAIN
         self._process_state = _ProcessState(len(endpoints), self._probe_endpoint)
         self._cluster_token = "", 0  # A cluster ID and its recovery token.
         self._highest_state_ids: dict[str, int] = {}  # By cluster ID.
@@ -656,7 +659,7 @@ class Client:
     def _open_connection(self, index: int, timeout: float) -> http.client.HTTPConnection:
         url = self._endpoints[index]
         if url.scheme == "https":
-            return NodeConnection(url.netloc, timeout, self._ssl_context)
+            return _NodeConnection(url.netloc, timeout=timeout, context=self._ssl_context)
         return http.client.HTTPConnection(url.netloc, timeout=timeout)
 
     def _probe_endpoint(self, index: int) -> bool:
@@ -700,6 +703,18 @@ class Client:
                 self._get_process_state().idle_connections[index].get_nowait().close()
         except queue.Empty:
             pass
+
+
+class _NodeConnection(http.client.HTTPSConnection):
+    """Refuses a server with another role, because the authority also issues the arbiter's certificate. A load balancer has no role."""
+
+    def connect(self) -> None:
+        super().connect()
+        subject: Any = (self.sock.getpeercert() or {}).get("subject", ())
+        roles = [value for attributes in subject for name, value in attributes if name == "organizationalUnitName" and value in _NON_NODE_ROLES]
+        if roles:
+            self.close()
+            raise ssl.SSLCertVerificationError(f"the server's certificate has roles={roles}, expected 'node' or none")
 
 
 def _parse_failure(status: int, content: bytes) -> _FailedAttempt:
