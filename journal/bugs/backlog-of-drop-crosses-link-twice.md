@@ -14,7 +14,7 @@
 
 **Fix.** `raft.Host.HasBacklog` tells a queue from a loss: it holds while no recent probe on that connection has been answered, and no retry then repeats entries.
 A checkpoint copies only the entries that it removes. The route outlasts an unreachable voter until its learner is steady, which a swap requires anyway, and the voter's probe also serves the learner.
-A prompt acknowledgment of entries counts as a response on the data path.
+A voter's acknowledgment counts as a response on the data path. That [did not work](drop-of-busy-link-refuses-writes-or-starts-async.md) at first.
 
 **A regression.** At first every acknowledgment counted. A model-run test found that those of a learner, whose entries come through the relay, hid a blocked path and doubled its stall. `TestRelayedAcknowledgmentsHideNoBlockedPath` shows that.
 
@@ -23,4 +23,4 @@ The case that showed the bug, 4,000 writes/s on 100 Mbit/s, kept sync without a 
 
 **Cost.** While the relay's connection has a backlog, a learner that has lost a forwarded message waits for its end. No format changes.
 
-**Not measured.** Links of 1 Gbit/s or more, and many drops at random phases.
+**Not measured** then: links of 1 Gbit/s or more, and many drops at random phases.
