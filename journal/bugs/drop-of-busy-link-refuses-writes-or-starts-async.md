@@ -15,6 +15,7 @@
 
 1. The leader takes the sender's role from the shard's configuration, so nothing changes on the wire. A voter's acknowledgments count while another peer of its site is late too, or for 15 s after both have become reachable.
    Counting them always was tried first. A voter with a fifth of the bandwidth that it needed then kept its vote.
+   One of 20 simulated drops still swapped the voters, through the timeout of 0.6 s for the only late peer. It is now 2 s in the first 5 s after such an outage. The runs below precede that change.
 2. Backpressure omits the batches that a checkpoint has opened.
 3. In sync, the connections across the link share 256 MiB more.
 

@@ -233,11 +233,13 @@ func (d *Detector) checkDataPath(now env.Instant, p *Peer) {
 		return
 	}
 	p.slowProbe.RecordMessage(now)
-	timeout, silence, isOnlyLatePeer := timing.DegradedAfter, p.dataPath.getSilence(now), d.isOnlyLatePeer(now, p)
-	if isOnlyLatePeer {
+	timeout, silence := timing.DegradedAfter, p.dataPath.getSilence(now)
+	isOnlyLatePeer, hasSharedOutage := d.isOnlyLatePeer(now, p), d.hasSharedOutage(now, p)
+	// The first frames after an outage are the largest, and p acknowledges nothing while one is crossing.
+	if isOnlyLatePeer && (!hasSharedOutage || now.Sub(p.reachableSince) >= timing.StableAfter) {
 		timeout = timing.SuspectTimeout + d.getExtension(p)
 	}
-	if !isOnlyLatePeer || d.hasSharedOutage(now, p) {
+	if !isOnlyLatePeer || hasSharedOutage {
 		silence = min(silence, now.Sub(p.AcknowledgedAt))
 	}
 	if p.Site == d.site || silence > timeout {
