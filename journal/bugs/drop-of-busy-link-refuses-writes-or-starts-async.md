@@ -34,6 +34,7 @@
 | All, stopped early | The same | 4 | 3 | 2 | 296 |
 | All, stopped early | 100 Mbit/s, 70% | 7 | 3 | 2 | 311 |
 | All with prints, stopped early | The same | 3 | 3 | 0 | 377 |
+| All | 100 Mbit/s, 30% | 100 | 0 | 0 | 239 |
 
 **Cost.** Up to 256 MiB more memory on a leader during a backlog in sync, and one lookup in the configuration for each acknowledgment of a learner. The CPU time was not measured.
 A voter that is slow by itself within 15 s after a link outage keeps its vote until then, unless a busier connection rules out the link.
