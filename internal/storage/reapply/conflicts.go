@@ -115,7 +115,7 @@ func (t *Transaction) findVersion3Conflict(part *command.Reapplication) (conflic
 
 // checkRequests finds a request that a client has retried since the promotion.
 func (t *Transaction) checkRequests(part *command.Reapplication) (conflict, error) {
-	if t.retries.HasRejection {
+	if t.retries.HasRejection || t.earlierPresence == presenceReturned {
 		return conflict{status: command.StatusRequestIDReused}, nil
 	}
 	for index := 0; index < len(part.Requests) && (t.hasClientCommand() || t.isEarlierExport()); index++ {
@@ -292,6 +292,8 @@ func (t *Transaction) checkRejectedWrites(part *command.Reapplication) (conflict
 // checkRewind refuses a revert that can build on a restore or a revert which had a conflict. It would let the retries of
 // present writes execute again. It also refuses a second execution that can depend on one.
 func (t *Transaction) checkRewind(part *command.Reapplication) (conflict, error) {
-	isRefused := t.progress.HasRewindConflict && part.HasRewindRequest() || t.hasEarlierExecution
-	return conflict{status: selectStatus(isRefused, command.StatusRefused)}, nil
+	if t.progress.HasRewindConflict && part.HasRewindRequest() {
+		return conflict{status: command.StatusRefused}, nil
+	}
+	return conflict{status: selectStatus(t.earlierPresence == presenceEarlier, command.StatusDependent)}, nil
 }

@@ -63,8 +63,10 @@ type presence uint8
 
 const (
 	presenceAbsent presence = iota
-	// presenceEarlier is presenceAbsent beside the writes of an earlier execution, which a refused rewind may have removed in the old site.
+	// presenceEarlier and presenceReturned are presenceAbsent beside the writes of an earlier execution. A refused rewind may
+	// have removed the former in the old site, and the latter has Execution.MayHaveReturned.
 	presenceEarlier
+	presenceReturned
 	presenceUnknown
 	// presencePart means that an attempt from before the promotion has written this part, which proves nothing about the others.
 	presencePart
@@ -118,8 +120,8 @@ func (t *Transaction) loadPresence(part *command.Reapplication) (err error) {
 	for _, execution := range executions {
 		t.presence = max(t.presence, t.classifyExecution(part, execution, &coverage))
 	}
-	if t.hasEarlierExecution = t.presence == presenceEarlier; t.hasEarlierExecution {
-		t.presence = presenceAbsent
+	if t.earlierPresence = presenceAbsent; t.presence < presenceUnknown {
+		t.earlierPresence, t.presence = t.presence, presenceAbsent
 	}
 	switch {
 	case t.presence != presenceAbsent:
@@ -208,13 +210,15 @@ func (t *Transaction) classifyExecution(part *command.Reapplication, execution E
 // If the shard has its writes, the old site may have lacked them: they have returned since, or a restore or a revert that has had a
 // conflict removed them there. t would then be the second execution.
 func (t *Transaction) classifyEarlierExecution(execution Execution, isOwn bool) presence {
-	isResolution := t.header.IsResolution() // The work list does not store FollowsRefusedRewind.
+	mayHaveReturned := execution.MayHaveReturned && !isOwn
 	switch {
-	case execution.IsRewound, isOwn && (!isResolution || !t.state.mayHaveRewindConflict(t.header.Generation)):
+	case execution.IsRewound:
 		return presenceAbsent
-	case execution.MayHaveReturned, isResolution:
+	case t.header.IsResolution() && (mayHaveReturned || t.state.mayHaveRewindConflict(t.header.Generation)):
 		return presenceUnknown
-	case t.header.FollowsRefusedRewind:
+	case mayHaveReturned:
+		return presenceReturned
+	case !t.header.IsResolution() && t.header.FollowsRefusedRewind && !isOwn:
 		return presenceEarlier
 	default:
 		return presenceAbsent

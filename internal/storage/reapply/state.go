@@ -25,7 +25,7 @@ type Progress struct {
 	// HasDroppedRejection is set once the export of the next promotion has had a rejection, and MayLackRejections once it
 	// has had a merged transaction, which omits them.
 	HasDroppedRejection, MayLackRejections bool
-	// HasConflict is set by any conflict, and HasRewindConflict by that of a write of a restore or a revert.
+	// HasConflict is set by any conflict, and HasRewindConflict by that of a write of a restore or a revert, or by one after a refused one.
 	HasConflict, HasRewindConflict bool
 	// HasRenumberedKeys is set by the first keyState.
 	HasRenumberedKeys bool

@@ -75,8 +75,8 @@ type Transaction struct {
 	item     WorkItem
 	retries  Retries
 	presence presence
-	// hasEarlierExecution is set if loadPresence has found presenceEarlier.
-	hasEarlierExecution bool
+	// earlierPresence is presenceEarlier, presenceReturned or presenceAbsent. presence never has the first two values.
+	earlierPresence presence
 	// diverged has the versions of the diverged entries, also in a resolution.
 	diverged VersionRange
 	// lastRetry is the result of findLastRetry.
@@ -529,7 +529,7 @@ func (t *Transaction) prepareFinish() (finish func(), err error) {
 			progress.Legacy.Interruption = InterruptionPermanent
 		}
 		progress.HasConflict = progress.HasConflict || isRejected || absentEnd != 0
-		progress.HasRewindConflict = progress.HasRewindConflict || isRejected && t.Verdict.hasRewindWrite
+		progress.HasRewindConflict = progress.HasRewindConflict || isRejected && (t.Verdict.hasRewindWrite || t.header.FollowsRefusedRewind)
 		t.recordMergedRejections()
 		progress.FirstEpoch = t.getFirstEpoch()
 		progress.Position, progress.LastEpoch = t.header.Version, t.context.Epoch

@@ -195,6 +195,8 @@ func TestSecondExecutionWaitsForRevertThatLeavesItsKeyUnchanged(t *testing.T) {
 					d.applyExports()
 					require.Equal(t, "100", d.readAllValues()[string(d.getAccount(1))])
 
+					dependents := slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return item.HasRewind })
+					require.Equal(t, reconcile.ReasonEarlierConflict, dependents[0].GetReason())
 					d.resolveWithRewinds(action, slices.DeleteFunc(d.listOpenItems(), func(item reconcile.WorkItem) bool { return !item.HasRewind })...)
 					require.Equal(t, []reconcile.Outcome{expectedOutcome}, d.resolveItems(command.ReapplyForce, d.listOpenItems()...))
 					require.Equal(t, expectedBalances[action], d.readAllValues()[string(d.getAccount(1))])
