@@ -29,7 +29,7 @@ func (s *scenario) checkListedTransfers(applied map[*bank.Ledger]bank.Set) {
 		isUncertain := reason == reconcile.ReasonPossiblyApplied || reason == reconcile.ReasonProgressLost
 		isWhole := applied[t.ledger].Contains(t.Transaction) && !slices.Contains(t.ledger.ListBroken(s.Bank.ReadLedger(t.ledger)), t.Transaction)
 		mayBeErased := reason == reconcile.ReasonEarlierConflict && isDependent
-		isRestored := s.restoredTransfers[t.ledger].Contains(t.Transaction)
+		isRestored := s.promotion.restoredTransfers[t.ledger].Contains(t.Transaction)
 		if isExempt := isUncertain || isRestored || s.hasRetry(t) && (mayBeErased || s.wasListed[id]); isWhole && !isExempt {
 			s.Failf("I14: dr reconcile apply lists %s as %s, although it is present", t, reason)
 		}

@@ -26,8 +26,6 @@ type ledgerModel struct {
 	attemptConflicts []unitID
 	// wasListed has the ID of each such conflict that checkListedTransfers has seen in this cluster.
 	wasListed map[string]bool
-	// restoredTransfers has the transactions of each backup from before a promotion that was restored after it.
-	restoredTransfers map[*bank.Ledger]bank.Set
 	// isRewinding is set while a disaster interrupts a restore or a revert. The ledgers are checked after its repetition.
 	isRewinding bool
 	// hasRewoundLedgers is set by the first restore or revert of all keys.
@@ -138,8 +136,11 @@ func (s *scenario) recordRestoredTransfers(takenAt time.Duration) {
 	if s.promotion == nil || takenAt > s.promotion.promotedAt {
 		return
 	}
+	if s.promotion.restoredTransfers == nil {
+		s.promotion.restoredTransfers = map[*bank.Ledger]bank.Set{}
+	}
 	for _, ledger := range s.Bank.ListCheckedLedgers() {
-		s.restoredTransfers[ledger] |= ledger.FindApplied(ledger.GetSegment().Values)
+		s.promotion.restoredTransfers[ledger] |= ledger.FindApplied(ledger.GetSegment().Values)
 	}
 }
 

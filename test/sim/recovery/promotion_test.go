@@ -17,6 +17,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/verdict"
 	"github.com/puvela/twinkv/internal/storage/disk"
+	"github.com/puvela/twinkv/test/bank"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -61,6 +62,8 @@ type promotion struct {
 	report     promotionReport
 	promotedAt time.Duration
 	fencedSite base.SiteID
+	// restoredTransfers has the transactions of each backup from before this promotion that was restored before the next.
+	restoredTransfers map[*bank.Ledger]bank.Set
 	// missingNode is a node of the promoted site that is down, and lostDisk a node of fencedSite whose disk is gone. Both
 	// may be nil.
 	missingNode, lostDisk *sim.Process

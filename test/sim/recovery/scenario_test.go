@@ -17,7 +17,6 @@ import (
 	"github.com/puvela/twinkv/internal/core/recoverytoken"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/storage/disk"
-	"github.com/puvela/twinkv/test/bank"
 	"github.com/puvela/twinkv/test/sim"
 )
 
@@ -134,7 +133,6 @@ func (s *scenario) runCluster(c *sim.Cluster) {
 	s.storeModel = storeModel{mayBeKept: map[*disk.Memory]bool{}, isFenced: map[*disk.Memory]bool{}}
 	s.tokenModel = tokenModel{firstTokens: map[*transaction]recoverytoken.Token{}}
 	s.replicaModel, s.restartsEndAt, s.wasListed = makeReplicaModel(), 0, map[string]bool{}
-	s.restoredTransfers = map[*bank.Ledger]bank.Set{}
 	if previous != nil {
 		s.replaceCluster(previous)
 	}
