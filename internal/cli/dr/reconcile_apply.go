@@ -114,7 +114,7 @@ func newReconcileApplyCommand(globals *cmdutil.Globals) *cobra.Command {
 			err = applyTransactions()
 		} else {
 			err = globals.WatchRecoveries(command, cmdutil.BulkRetryTimeout, func(watcher *backup.LossWatcher) error {
-				if err := watcher.AddShards(command.Context(), index.ListShards()); err != nil {
+				if err := watcher.AddShards(command.Context(), reconcile.OmitUnavailableShards(plan, index.ListShards())); err != nil {
 					return err
 				}
 				return applyTransactions()

@@ -109,7 +109,8 @@ const (
 	ReapplyTransaction ReapplyAction = iota
 	// ReapplyQuery needs only Generation. The result has the version of the last decided transaction. Its status is
 	// StatusShardChanged after a client's command since that generation, else StatusInterrupted or StatusApplicable.
-	// Replayed means that a later promotion has removed some of those transactions again.
+	// Replayed means that a later promotion has removed some of those transactions again. FailedCondition counts the intents
+	// of that generation and of earlier ones.
 	ReapplyQuery
 	// ReapplyRelease is a ReapplyQuery that first ends StatusInterrupted, so that clients may write.
 	ReapplyRelease

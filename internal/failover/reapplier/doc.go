@@ -12,7 +12,7 @@
 //   - The export also has a transaction that was prepared in all its shards when the site failed, because it may have been
 //     acknowledged.
 //   - The promoted site finishes a transaction whose prepares it has. If the old site had aborted that, later writes of its
-//     keys can be conflicts even with held writes.
+//     keys can be conflicts even with held writes, unless it had repeated the transaction before any of them.
 //   - A shard that has neither its entries nor its history cannot separate the parts from its other writes. Its export is
 //     unproven.
 //
@@ -43,7 +43,7 @@
 //   - value_unknown: a history or an export from before cluster version 6 does not tell whether the transaction deleted a key after its
 //     put, or whether a resolved addition kept the ttl of its counter.
 //   - earlier_conflict: an earlier transaction of the key has a conflict.
-//   - shard_unavailable: the shard has not resumed.
+//   - shard_unavailable: the shard has not resumed, or has a transaction from before the promotion that waits for such a shard.
 //   - export_outdated: "dr recover" or "dr import" has shortened the shard's log since the export.
 //   - later_promotion: the export of a later promotion, whose report lists the shard, must be applied first.
 //

@@ -254,6 +254,8 @@ type Progress struct {
 	IsInterrupted bool
 	// IsUndone is set if a later promotion has removed some of those transactions again.
 	IsUndone bool
+	// HasRetainedIntent is set if an attempt of that generation, or of an earlier one, is still prepared.
+	HasRetainedIntent bool
 }
 
 // ReadProgress returns one element for each of shards.
@@ -279,7 +281,10 @@ func (r *Reapplier) runAction(action command.ReapplyAction, shards []base.ShardI
 	progress := make([]Progress, len(shards))
 	for index, queue := range queues {
 		result := queue.Results[0]
-		progress[index] = Progress{result.Version, result.Status == command.StatusShardChanged, result.Status == command.StatusInterrupted, result.Replayed}
+		progress[index] = Progress{
+			Position: result.Version, HasClientCommand: result.Status == command.StatusShardChanged, IsInterrupted: result.Status == command.StatusInterrupted,
+			IsUndone: result.Replayed, HasRetainedIntent: result.FailedCondition > 0,
+		}
 	}
 	return progress, nil
 }

@@ -63,6 +63,9 @@ func ApplyTransactions(
 	if err != nil {
 		return summary, err
 	}
+	if err := promoted.postponeBlockedShards(reapplier, options.WaitForRetry); err != nil {
+		return summary, err
+	}
 	promoted.isSettled = options.IsLastPromotionSettled
 	prepareTransactions := func(source TransactionSequence) TransactionSequence {
 		return setPartSize(mergeEqualVersions(omitRepeatedEnds(promoted.classifyTransactions(source))), options.PartSize)

@@ -46,7 +46,7 @@ const (
 	ReasonUnproven Reason = "unproven"
 	// ReasonExportOutdated means that the export builds on entries which a forced recovery has dropped since.
 	ReasonExportOutdated Reason = "export_outdated"
-	// ReasonShardUnavailable means that the shard has not resumed since the promotion.
+	// ReasonShardUnavailable means that the shard has not resumed since the promotion, or has an intent that waits for such a shard.
 	ReasonShardUnavailable Reason = "shard_unavailable"
 	// ReasonLaterPromotion means that a later promotion may have dropped a write or a rejection that conflicts with
 	// the transaction.

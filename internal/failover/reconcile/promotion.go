@@ -57,6 +57,12 @@ func listAvailableShards(affectedShards []*twinkvv1.AffectedShard) (shards []bas
 	return shards
 }
 
+// OmitUnavailableShards removes from shards those that the promotion of plan has not resumed. No run sends them a command.
+func OmitUnavailableShards(plan *failoverpb.Plan, shards []int) []int {
+	affectedShards := indexAffectedShards(plan)
+	return slices.DeleteFunc(shards, func(shard int) bool { return affectedShards[shard].GetUnavailable() })
+}
+
 // classifyTransactions yields a copy of each element of transactions after classifyTransaction.
 func (p *promotion) classifyTransactions(transactions TransactionSequence) TransactionSequence {
 	return func(yield func(*Transaction, error) bool) {

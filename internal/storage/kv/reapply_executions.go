@@ -196,3 +196,15 @@ func (s *reapplyShard) HasRetainedIntent(generation base.Generation, fingerprint
 		return intent.Fingerprint == fingerprint && computeEndedGeneration(intent.Attempt.Term) < generation
 	})
 }
+
+func (s *reapplyShard) CountRetainedIntents(generation base.Generation) (count int) {
+	if s.handle.transactions == nil {
+		return 0
+	}
+	for _, intent := range s.handle.transactions.ListIntents() {
+		if computeEndedGeneration(intent.Attempt.Term) < generation {
+			count++
+		}
+	}
+	return count
+}

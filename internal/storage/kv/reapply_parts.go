@@ -97,7 +97,11 @@ func (s *transactionShard) recordExportedPart(intent *transaction.Intent, onlyRe
 	}
 	if isClientWrite = generation == 0; isRetained {
 		context, state := shard.describeContext(index), s.handle.copyReapplyState()
-		if err := runPlan(reapply.PlanRecovery(shard, context, state, command.Attempt(intent.Attempt), intent.ListExportedWrites(0))); err != nil {
+		fingerprint := intent.Fingerprint
+		if intent.Attempt.Home == s.handle.Shard && len(intent.RequestID) == 0 { // Another request can have an equal command.
+			fingerprint = 0
+		}
+		if err := runPlan(reapply.PlanRecovery(shard, context, state, command.Attempt(intent.Attempt), fingerprint, intent.ListExportedWrites(0))); err != nil {
 			return false, err
 		}
 		s.handle.reapplyState, generation = state, context.LastGeneration

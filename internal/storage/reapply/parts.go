@@ -250,7 +250,12 @@ func (t *Transaction) previewPart() (command.Result, error) {
 		if err := t.confirmRecovery(); err != nil {
 			return result, err
 		}
+		if err := t.confirmRepeatedAttempt(); err != nil {
+			return result, err
+		}
 		return t.checkRecoveredPart()
+	case command.StatusRetried: // The home takes another attempt for a retry.
+		err = t.confirmRepeatedAttempt()
 	}
 	return result, err
 }
@@ -283,7 +288,7 @@ func (t *Transaction) confirmRecovery() error {
 	if !isFound || record.Payload != 0 || err != nil {
 		return err
 	}
-	if err := t.records.confirmWrites(t.header, record.Transaction); err != nil {
+	if err := t.confirmRetainedWrites(record.Transaction); err != nil {
 		return err
 	}
 	t.records.storeKeyRecord(key, recoveredSuffix, Record{Transaction: record.Transaction, Payload: 1, IsPermanent: true})
@@ -440,8 +445,10 @@ func (t *Transaction) PlanPartWrite(part *command.Reapplication) (_ func(), err 
 }
 
 // PlanRecovery is PlanPartWrite for an intent of attempt that the last promotion has retained. The old site may have written
-// it too, and then exports it.
-func PlanRecovery(shard Shard, context Context, state *State, attempt command.Attempt, writes []command.ExportedWrite) (func(), error) {
+// it too, and then exports it. fingerprint is zero without a request ID.
+func PlanRecovery(
+	shard Shard, context Context, state *State, attempt command.Attempt, fingerprint uint64, writes []command.ExportedWrite,
+) (func(), error) {
 	if state.FindProgress(context.LastGeneration) == nil {
 		return func() {}, nil
 	}
@@ -450,5 +457,6 @@ func PlanRecovery(shard Shard, context Context, state *State, attempt command.At
 	return func() {
 		renumberKeys()
 		records.storeKeyRecord(makeAttemptKey(attempt), recoveredSuffix, Record{Transaction: context.Version, IsPermanent: true})
+		records.storeRetainedRequest(shard, fingerprint, context.Version)
 	}, err
 }

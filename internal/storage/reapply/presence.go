@@ -55,6 +55,8 @@ type ExecutionReader interface {
 	ListLaterPartExecutions(generation base.Generation, fingerprint uint64, keys [][]byte) ([]Execution, error)
 	// HasRetainedIntent reports whether an attempt that began in generation or earlier is still prepared.
 	HasRetainedIntent(generation base.Generation, fingerprint uint64) bool
+	// CountRetainedIntents counts those attempts of all requests.
+	CountRetainedIntents(generation base.Generation) int
 	DescribeCoverage(generation base.Generation) Coverage
 }
 

@@ -166,6 +166,7 @@ func (t *Transaction) ExecuteCommand() (command.Result, error) {
 
 func (t *Transaction) describeProgress() command.Result {
 	result := command.Result{Status: command.StatusApplicable, Version: t.progress.Position, Replayed: t.progress.UndonePosition != 0}
+	result.FailedCondition = t.shard.CountRetainedIntents(t.header.Generation)
 	if t.hasClientCommand() {
 		result.Status = command.StatusShardChanged
 	} else if legacy := t.progress.Legacy; legacy.Interruption != InterruptionNone && !legacy.IsReleased {
