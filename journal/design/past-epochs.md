@@ -24,7 +24,7 @@ The missing invariant: **a rewind and a record are compared in the timeline of t
 - A revert that returns stores its original range and its generation. It is itself a record with past epochs, so a later revert undoes it as in the old site.
 - A record also has the version of the entry that put it back. A conflict that is resolved after the revert is therefore present, although its epoch is in the range.
 - An export without entries and history lists the epoch of each request. An unknown epoch gives `partly_reverted`.
-- A resolution also replaces keys that were written after the promotion. Its value may include such a write, if that was the retry of a dropped one, so the answer is unknown. An inexact rewind lists those keys, up to five parts of a job.
+- A resolution also replaces keys that were written after the promotion. Its value may include such a write, if that was the retry of a dropped one, so the answer is unknown. An inexact rewind lists those keys, up to 10,000 of them or 32 parts of a job.
   That also covers a resolved restore. Neither rewind counts as the end of a revert, which has its own record.
 - The history records each reapplied job, restore and revert like any other reapplied transaction. A removal no longer infers their request IDs from versions, and merges no two reverts.
 
@@ -50,4 +50,4 @@ Of the last 200 new seeds of the random test, two failed:
 
 - A removal gives a reapplied transaction an ID of its own generation, and the log keeps the original one. A resolution ordered by that generation first, and executed a transfer after the revert that had removed it. It now compares with the revert of the same shard (`TestRemovedAndDroppedConflictsKeepTheirOrder`).
   Open: in that seed, the resolution still refuses one repeated transfer as `possibly_applied`, and no directed test shows that.
-- Open: after a dropped resolution of three reverts had returned, the retry of an intact transfer got `partly_reverted`. The cause is unknown, and no directed test shows it.
+- After a dropped resolution of three reverts had returned, the retry of an intact transfer got `partly_reverted`. A later seed with that symptom had [a job of six parts](../bugs/resolved-revert-in-six-parts-refuses-other-retries.md).

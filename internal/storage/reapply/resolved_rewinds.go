@@ -16,8 +16,13 @@ import (
 // The resolution of a restore or a revert replaces its keys whatever has written them since. The new value may still have such a
 // write, for example if that was the retry of a dropped one. So the shard lists the keys in an inexact command.Rewind.
 
-// maxListedPartCount is the number of parts of a job that get a list of their keys. It bounds those at about 10,000.
-const maxListedPartCount = 5
+// The first maxListedPartCount parts of a job get a list of their keys. If it has over maxListedKeyCount, only maxFullPartCount do, which
+// have about as many.
+const (
+	maxListedKeyCount  = 10_000
+	maxListedPartCount = 32
+	maxFullPartCount   = 5
+)
 
 // resolvedRewind describes the restores and reverts that a resolution executes or has executed. It is zero without any.
 type resolvedRewind struct {
@@ -59,8 +64,11 @@ func (r *resolvedRewind) addEnds(header, part *command.Reapplication) {
 
 // describeOverwrites returns Installation.Overwrites. The first part without a list stands for all keys of the later ones.
 func (t *Transaction) describeOverwrites(part *command.Reapplication) *command.Rewind {
-	resolved := t.Verdict.resolvedRewind
-	if resolved.generation == 0 || t.PartIndex > maxListedPartCount {
+	resolved, listedPartCount := t.Verdict.resolvedRewind, maxListedPartCount
+	if max(t.Verdict.contents.WriteCount, t.item.WriteCount) > maxListedKeyCount {
+		listedPartCount = maxFullPartCount
+	}
+	if resolved.generation == 0 || t.PartIndex > listedPartCount {
 		return nil
 	}
 	rewind := &command.Rewind{
@@ -73,7 +81,7 @@ func (t *Transaction) describeOverwrites(part *command.Reapplication) *command.R
 		}
 	}
 	switch {
-	case t.PartIndex == maxListedPartCount:
+	case t.PartIndex == listedPartCount:
 		rewind.KeptHashes = nil
 	case len(rewind.KeptHashes) == 0:
 		return nil

@@ -1,13 +1,16 @@
 package transactions
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/promotion"
@@ -88,6 +91,33 @@ func TestRetryAfterResolvedRevertExecutesRemovedWrite(t *testing.T) {
 		require.False(t, d.retryRequest(credit).Result.Replayed)
 		require.True(t, d.retryRequest(credit).Result.Replayed)
 		d.requireBalances(100, 110, 100)
+	})
+}
+
+// The resolution has seven parts, as it would with 7 MiB of values.
+func TestResolvedRevertOfFewKeysInManyPartsKeepsOtherWrites(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.exports.PartSize = 600
+		target := d.createRevertTarget()
+		keys := map[base.ShardID][][]byte{}
+		for index := range 14 {
+			write := d.makeNote(1, fmt.Sprint("reverted", 10+index), "1")
+			d.commitWrites(write)
+			keys[1] = append(keys[1], write.Key)
+		}
+		d.RunFor(3 * time.Second)
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			d.waitForRewind(d.decideRewindOfKeys("", target, func(shard base.ShardID) [][]byte { return keys[shard] }))
+		})
+		unrelated := d.commitWrites(d.makeNote(1, "unrelated", "1"))
+		require.NotEmpty(t, d.applyExports())
+		items := d.listOpenItems()
+		require.True(t, slices.ContainsFunc(items, func(item reconcile.WorkItem) bool { return item.PartCount >= 7 }))
+		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, items...))
+		require.Empty(t, d.readNote(1, "reverted10"))
+		result := d.retryRequest(unrelated).Result
+		require.Equal(t, command.StatusApplied, result.Status)
+		require.True(t, result.Replayed)
 	})
 }
 
