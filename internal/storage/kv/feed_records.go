@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"strconv"
+
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/feed"
@@ -8,6 +10,7 @@ import (
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/storage/engine"
 	"github.com/puvela/twinkv/internal/storage/feedlog"
+	"github.com/puvela/twinkv/internal/storage/reapply"
 	"github.com/puvela/twinkv/internal/storage/schema"
 )
 
@@ -19,6 +22,8 @@ type feedRecorder struct {
 	feedlog.Recorder
 	// addition, unless it is nil, has produced the value of the next write.
 	addition *command.Addition
+	// missingBase, unless it is nil, is the counter that addition has read, and that the feed does not have.
+	missingBase *int64
 	// sharedKeys are those of the open part, if it HasExclusiveAddition.
 	sharedKeys map[string]bool
 }
@@ -97,8 +102,8 @@ func (b *Batch) describeFeedCommand(handle *shardHandle) feed.Header {
 
 // recordFeedWrite takes the arguments of writeKeyWithHeader.
 func (b *Batch) recordFeedWrite(handle *shardHandle, write *command.Write, stored *schema.Value) {
-	f, addition := &b.feed, b.feed.addition
-	if f.addition = nil; !f.IsActive() {
+	f, addition, missingBase := &b.feed, b.feed.addition, b.feed.missingBase
+	if f.addition, f.missingBase = nil, nil; !f.IsActive() {
 		handle.Feed.StopRecording()
 		return
 	}
@@ -117,9 +122,45 @@ func (b *Batch) recordFeedWrite(handle *shardHandle, write *command.Write, store
 		counter, _ := command.ParseCounter(write.Value)
 		f.addDelta(write.Key, addition.Amount, counter, stored.Expiry)
 	default:
+		if missingBase != nil {
+			f.addBase(item, *missingBase)
+		}
 		item.Operation, item.Amount = feed.OperationAdd, addition.Amount
 		f.AddWrite(item, 0, engine.Origin{})
 	}
+}
+
+// addBase adds the write after which the counter of sum is counter.
+func (f *feedRecorder) addBase(sum feed.Write, counter int64) {
+	if sum.Value = strconv.AppendInt(nil, counter, 10); counter == 0 {
+		sum = feed.Write{Operation: feed.OperationDelete, Key: sum.Key}
+	}
+	f.AddWrite(sum, 0, engine.Origin{})
+}
+
+// findMissingBases returns, by its index, the counter of each addition of part that the old site had and the shard has not, as when only
+// one of them has expired a value. Under the rules of version.V5 it returns none, because all replicas must store the same items.
+func (s *reapplyShard) findMissingBases(part *command.Reapplication, installation reapply.Installation) (map[int]*int64, error) {
+	if installation.Header == nil || !s.batch.feed.IsActive() || !part.HasDelta() {
+		return nil, nil
+	}
+	bases := map[int]*int64{}
+	for _, index := range command.ListStoredCounterWrites(part.Writes) {
+		write := &part.Writes[index]
+		if write.Delta == nil {
+			continue
+		}
+		current, err := s.ReadValue(write.Key)
+		if err != nil {
+			return nil, err
+		}
+		counter, isInteger := command.ParseCounter(current.Body)
+		sum, hasSum := command.ParseCounter(write.Value)
+		if hasSum && (counter != sum-write.Delta.Amount || !isInteger && current.Version != 0) {
+			bases[index] = new(sum - write.Delta.Amount)
+		}
+	}
+	return bases, nil
 }
 
 // isShared reports whether an addition of the open record to key is concurrent with others. Only a reapplied transaction

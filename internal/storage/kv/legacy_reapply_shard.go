@@ -55,7 +55,7 @@ func (s legacyShard) HasSupersededRange(promotionCount uint32) (bool, error) {
 
 func (s legacyShard) PlanContents(exported *command.Reapplication, promotionCount uint32, position base.Version) (func() error, error) {
 	requests, err := s.planLegacyRequests(exported, promotionCount, position)
-	return func() error { return s.storeContents(exported, requests) }, err
+	return func() error { return s.storeContents(exported, requests, nil) }, err
 }
 
 // planLegacyRequests takes the version of the last Reapplication. The writes of a revert precede its end, which tells what

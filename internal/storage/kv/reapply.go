@@ -196,7 +196,11 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, installation
 			return err
 		}
 	}
-	part, err := s.omitStoredRequests(part)
+	bases, err := s.findMissingBases(part, installation)
+	if err != nil {
+		return err
+	}
+	part, err = s.omitStoredRequests(part)
 	if err != nil {
 		return err
 	}
@@ -215,7 +219,7 @@ func (s *reapplyShard) InstallContents(part *command.Reapplication, installation
 	}
 	recorded := s.batch.describeReapplication(part, installation)
 	return s.batch.recordTransaction(s.handle, recorded, func() error {
-		if err := s.storeContents(part, requests); err != nil || recorded == nil || !part.NeedsStoredExpiries() {
+		if err := s.storeContents(part, requests, bases); err != nil || recorded == nil || !part.NeedsStoredExpiries() {
 			return err
 		}
 		command.SetStoredExpiries(recorded.Writes, s.batch.describeStoredExpiries(s.handle))
@@ -233,9 +237,9 @@ func (s *reapplyShard) recordForcedDeletes(part *command.Reapplication) error {
 	return s.batch.recordTombstones(s.handle, s.handle.getCurrentTombstones(deletedKey), deletes)
 }
 
-// storeContents cannot fail if the keys of part have just been read.
-func (s *reapplyShard) storeContents(part *command.Reapplication, requests reappliedRequests) error {
-	if err := s.performWrites(part); err != nil {
+// storeContents cannot fail if the keys of part have just been read. bases is a result of findMissingBases.
+func (s *reapplyShard) storeContents(part *command.Reapplication, requests reappliedRequests, bases map[int]*int64) error {
+	if err := s.performWrites(part, bases); err != nil {
 		return err
 	}
 	isVersion2 := part.Legacy != nil && part.Generation == 0
@@ -257,9 +261,10 @@ func (s *reapplyShard) storeContents(part *command.Reapplication, requests reapp
 }
 
 // performWrites fills Batch.expiries if the effect of the entry needs them.
-func (s *reapplyShard) performWrites(part *command.Reapplication) error {
+func (s *reapplyShard) performWrites(part *command.Reapplication, bases map[int]*int64) error {
 	needsExpiries := part.NeedsStoredExpiries()
 	for index := range part.Writes {
+		s.batch.feed.missingBase = bases[index]
 		if err := s.performWrite(&part.Writes[index], part.Action); err != nil {
 			return err
 		}

@@ -58,7 +58,7 @@ func (s *storeCopy) applyWrite(cause feedreader.Cause, write feed.Write) error {
 		return fmt.Errorf("the expiry follows the value %+v", previous)
 	case cause == feedreader.CauseSums && !s.unsummedKeys[key]:
 		return fmt.Errorf("the sum=%s follows no delta", next.text)
-	case (cause == feedreader.CauseSums || write.Operation == feed.OperationAdd && cause == feedreader.CauseRequest) && next.text != sum:
+	case (cause == feedreader.CauseSums || write.Operation == feed.OperationAdd) && next.text != sum:
 		return fmt.Errorf("the sum is %s, but the previous value and the additions make %s", next.text, sum)
 	case cause == feedreader.CauseRequest && write.Version != 0 && write.Version < s.versions[key]:
 		return fmt.Errorf("version=%d follows version=%d", write.Version, s.versions[key])

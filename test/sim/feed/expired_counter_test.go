@@ -41,3 +41,46 @@ func TestReappliedTransferHasDebitOfExpiredCounter(t *testing.T) {
 		require.ElementsMatch(t, []int64{-250, 250}, amounts)
 	})
 }
+
+// The consumer requires that the value of each addition follows from the previous one.
+func TestReappliedAdditionHasBaseOfCounterThatOneSiteExpired(t *testing.T) {
+	const ttl = time.Minute
+	for name, test := range map[string]struct {
+		delayBeforeAddition, delayBeforeApply time.Duration
+		expected                              []string
+	}{
+		"promoted site": {0, 2 * ttl, []string{"1000", "1008"}},
+		"old site":      {2 * ttl, 0, []string{"", "8"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSchedule(t, sim.Options{NodeCount: 4, ShardCount: 2}, func(f *fixture) {
+				consumer := f.StartConsumer(Options{IncludesSingleSite: true})
+				put := command.Write{Key: f.MakeKey("hold"), Value: []byte("1000"), Expiry: command.MakeExpiry(ttl, time.Time{})}
+				f.CommitTransaction(put)
+				heal := simtest.CutLinkUntilAsync(f.Cluster)
+				if test.delayBeforeApply == 0 { // The ttl of this value restarts when it returns.
+					f.CommitTransaction(put)
+				}
+				f.RunFor(test.delayBeforeAddition)
+				f.CommitTransaction(f.MakeAddition("hold", 8))
+				f.RunFor(time.Second)
+				f.PromoteAfterLoss(simtest.East, promotion.PromoteOptions{})
+				heal()
+				file, _ := f.ExportDisks(f.GetSiteNodes(simtest.East)...)
+				f.RunFor(test.delayBeforeApply)
+				require.Empty(t, f.ApplyExport(file))
+				consumer.CheckCompleteness()
+				var values []string
+				for _, change := range consumer.ListChanges() {
+					if change.Cause == feedreader.CauseReapplied {
+						values = nil
+						for _, write := range change.Writes {
+							values = append(values, string(write.Value))
+						}
+					}
+				}
+				require.Equal(t, test.expected, values)
+			})
+		})
+	}
+}
