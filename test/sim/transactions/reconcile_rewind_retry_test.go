@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -94,16 +95,18 @@ func TestRetryAfterResolvedRevertExecutesRemovedWrite(t *testing.T) {
 	})
 }
 
-// The resolution has seven parts, as it would with 7 MiB of values.
+// Each part of the resolution has two values.
 func TestResolvedRevertOfFewKeysInManyPartsKeepsOtherWrites(t *testing.T) {
 	runDisaster(t, func(d *disaster) {
-		d.exports.PartSize = 600
-		target := d.createRevertTarget()
-		keys := map[base.ShardID][][]byte{}
-		for index := range 14 {
-			write := d.makeNote(1, fmt.Sprint("reverted", 10+index), "1")
+		keys, largeValue := map[base.ShardID][][]byte{}, strings.Repeat("x", 520<<10)
+		for index := range 12 {
+			write := d.makeNote(1, fmt.Sprint("reverted", 10+index), largeValue)
 			d.commitWrites(write)
 			keys[1] = append(keys[1], write.Key)
+		}
+		target := d.createRevertTarget()
+		for _, key := range keys[1] {
+			d.commitWrites(command.Write{Key: key, Delete: true})
 		}
 		d.RunFor(3 * time.Second)
 		dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -112,9 +115,9 @@ func TestResolvedRevertOfFewKeysInManyPartsKeepsOtherWrites(t *testing.T) {
 		unrelated := d.commitWrites(d.makeNote(1, "unrelated", "1"))
 		require.NotEmpty(t, d.applyExports())
 		items := d.listOpenItems()
-		require.True(t, slices.ContainsFunc(items, func(item reconcile.WorkItem) bool { return item.PartCount >= 7 }))
+		require.True(t, slices.ContainsFunc(items, func(item reconcile.WorkItem) bool { return item.PartCount >= 6 }))
 		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, items...))
-		require.Empty(t, d.readNote(1, "reverted10"))
+		require.Equal(t, len(largeValue), len(d.readNote(1, "reverted10")))
 		result := d.retryRequest(unrelated).Result
 		require.Equal(t, command.StatusApplied, result.Status)
 		require.True(t, result.Replayed)
