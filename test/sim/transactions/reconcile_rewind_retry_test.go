@@ -117,7 +117,7 @@ func TestResolvedRevertOfFewKeysInManyPartsKeepsOtherWrites(t *testing.T) {
 		items := d.listOpenItems()
 		require.True(t, slices.ContainsFunc(items, func(item reconcile.WorkItem) bool { return item.PartCount >= 6 }))
 		require.Subset(t, []reconcile.Outcome{reconcile.OutcomeApplied}, d.resolveItems(command.ReapplyForce, items...))
-		require.Equal(t, len(largeValue), len(d.readNote(1, "reverted10")))
+		require.Len(t, d.readNote(1, "reverted10"), len(largeValue))
 		result := d.retryRequest(unrelated).Result
 		require.Equal(t, command.StatusApplied, result.Status)
 		require.True(t, result.Replayed)
