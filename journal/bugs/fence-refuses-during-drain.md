@@ -6,10 +6,14 @@
 
 **Cause.** A layout changes before its replicas do. The [check for outdated replicas](outdated-replica-counts-as-coverage.md) took every replica outside the layout for a replaced one, and the shard's other secondary node for its successor.
 
-**Fix.** A replica outside the layout counts if its own node knows that layout, and its log lists every missing node as a member. It then ran during the move, and no missing node has replaced it.
-The verdict and the report's missing members are unchanged.
+**Open.** The refusal changes nothing, and starting the other secondary node ends it (`TestKnownIssueFenceDuringDrainRefusesCurrentReplica`).
 
-**Rejected.** The second condition alone also accepts a node that was down throughout the drain, and lacks its sync writes.
+**A failed attempt.** A replica outside the layout counted if its own node knew that layout, and its log listed every missing node as a member. With 1,500 shards on real processes, that ended the refusal of 29 shards.
+The argument was that such a node ran during the move, and that no missing node has replaced it. That is wrong: it shows that the move had begun, not that it is unfinished.
 
-**Test.** `TestFenceDuringDrainRefusesOnlyOutdatedReplica`. The simulation no longer requires the refusal if a replica has every missing node of the layout as a member.
-On real processes with 1,500 shards, the fence refused 29 shards before the fix. After it, the fence and a consistent promotion succeeded and kept all 96 writes that had required both sites (one run each).
+A model-run independent test stopped the drained node 0.3 s into its drain. The move finished, and 200 sync writes followed. With only that node running, `dr fence` and `dr promote` dropped all 200 without `--confirm-data-loss`, in 4 of 4 runs.
+The simulation missed it, because the same change had given its checker the same exemption. Both were undone (`TestFenceRefusesReplicaThatStoppedDuringDrain`).
+
+The membership alone, without the layout, also accepts a node that was down throughout the drain (`TestFenceRefusesReplicaThatStoppedBeforeDrain`).
+
+**Not tried.** The disk of the drained node is the same in both histories, so a fix needs evidence from another node. The successor, if it answers without a replica, or the survivors' floor could supply it.

@@ -180,13 +180,13 @@ func (c *Cluster) hasLongerLogOnlyReplica(site base.SiteID) bool {
 // lacks a shard.
 func (c *Cluster) PromoteAfterRefusal(site base.SiteID, evidence promotion.FenceOptions) (report *twinkvv1.PromotionReport) {
 	runCommand := func(name string, run func(confirmation string) error) {
-		hadLongerLog, replacedCount := c.hasLongerLogOnlyReplica(site), c.countReplacedShards(site)
+		hadLongerLog := c.hasLongerLogOnlyReplica(site)
 		uncoveredCount, outdatedCount, err := c.CountUncoveredShards(site), c.CountOutdatedShards(site), run("")
 		c.countOutcome(name, err)
 		isRefused := errors.Is(err, promotion.ErrShardsUncovered)
 		// A snapshot that has arrived may be installed during the command.
 		isOutdated := errors.Is(err, promotion.ErrReplicasOutdated)
-		if isOutdated && outdatedCount == 0 || err == nil && min(replacedCount, c.countReplacedShards(site)) > 0 {
+		if isOutdated && outdatedCount == 0 || err == nil && min(outdatedCount, c.CountOutdatedShards(site)) > 0 {
 			c.Failf("I11: %s returned error=%v while %d shards have only replaced replicas", name, err, outdatedCount)
 		}
 		needsEarlierDisk := errors.Is(err, promotion.ErrEarlierDisksNeeded)
@@ -232,19 +232,7 @@ func (p *Process) hasReplacedStore() bool {
 
 // CountOutdatedShards counts the shards that the running nodes of site hold only outside the newest layout that one of them
 // knows, while a node of that layout in site is stopped or has lost its store.
-func (c *Cluster) CountOutdatedShards(site base.SiteID) int {
-	return c.countShardsOutsideLayout(site, func(*raft.Group, base.NodeID) bool { return true })
-}
-
-// countReplacedShards is CountOutdatedShards without the shards of which a replica already has each such node as a member.
-func (c *Cluster) countReplacedShards(site base.SiteID) int {
-	return c.countShardsOutsideLayout(site, func(group *raft.Group, id base.NodeID) bool {
-		return group.GetConfig().FindNode(id) == nil && group.GetCommittedConfig().FindNode(id) == nil
-	})
-}
-
-// countShardsOutsideLayout counts a shard only if each of its replicas has a missing node of the layout that satisfies isSuccessor.
-func (c *Cluster) countShardsOutsideLayout(site base.SiteID, isSuccessor func(*raft.Group, base.NodeID) bool) (count int) {
+func (c *Cluster) CountOutdatedShards(site base.SiteID) (count int) {
 	var newest *topology.Topology
 	for _, p := range c.GetSiteNodes(site) {
 		if !p.IsRunning() {
@@ -258,24 +246,17 @@ func (c *Cluster) countShardsOutsideLayout(site base.SiteID, isSuccessor func(*r
 		return 0
 	}
 	for shard, layout := range newest.Layouts {
-		var groups []*raft.Group
-		var missingIDs []base.NodeID
-		hasAssignedReplica := false
+		var hasReplica, hasAssignedReplica, lacksAssignedNode bool
 		for _, p := range c.GetSiteNodes(site) {
 			isAssigned, group := slices.Contains(layout[:], p.Spec.ID), p.GetGroup(base.ShardID(shard))
 			switch {
 			case !p.IsRunning() || p.GetNode().GetIdentity().Store < newest.FindNode(p.Spec.ID).GetStore():
-				if isAssigned {
-					missingIDs = append(missingIDs, p.Spec.ID)
-				}
+				lacksAssignedNode = lacksAssignedNode || isAssigned
 			case group != nil && group.GetAppliedMeta().Config != nil && !group.IsLogOnly():
-				groups, hasAssignedReplica = append(groups, group), hasAssignedReplica || isAssigned
+				hasReplica, hasAssignedReplica = true, hasAssignedReplica || isAssigned
 			}
 		}
-		lacksSuccessor := func(group *raft.Group) bool {
-			return !slices.ContainsFunc(missingIDs, func(id base.NodeID) bool { return isSuccessor(group, id) })
-		}
-		if len(groups) > 0 && !hasAssignedReplica && !slices.ContainsFunc(groups, lacksSuccessor) {
+		if hasReplica && !hasAssignedReplica && lacksAssignedNode {
 			count++
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/puvela/twinkv/internal/failover"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/proof"
-	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 )
 
@@ -93,7 +92,7 @@ func computeCoverage(view *failover.ClusterView, site base.SiteID, nodes []failo
 			coverage.CoveredCount++
 		}
 	}
-	coverage.OutdatedCount = countOutdatedShards(view, site, nodes, logsByShard)
+	coverage.OutdatedCount = len(findMissingSuccessors(view, site, nodes, logsByShard))
 	coverage.EarlierDiskNodes = findNeededEarlierStores(view, nodes, logsByShard)
 	coverage.longerLogNodes = findLongerLogNodes(view, logsByShard)
 	return coverage, err
@@ -207,31 +206,4 @@ func findMissingSuccessors(view *failover.ClusterView, site base.SiteID, nodes [
 		}
 	}
 	return successors
-}
-
-// countOutdatedShards counts the results of findMissingSuccessors, except those whose move is unfinished: the node with the
-// log was running when the layout changed, and each missing node of site is a member in that log, and so not its successor.
-func countOutdatedShards(view *failover.ClusterView, site base.SiteID, nodes []failover.NodeResponse, logsByShard [][]lineage.ReplicaLog) (count int) {
-	successors, missingNodes := findMissingSuccessors(view, site, nodes, logsByShard), view.ListMissing(site, nodes)
-	if len(successors) == 0 {
-		return 0
-	}
-	layoutsByNode := map[base.NodeID][]topology.Layout{}
-	for index, node := range nodes {
-		layoutsByNode[node.ID] = findNewestLayouts(view, nodes[index:index+1])
-	}
-	isMoveUnfinished := func(log lineage.ReplicaLog) bool {
-		layouts, members := layoutsByNode[log.ID.GetNode()], log.ListMembers()
-		isUnlisted := func(name string) bool {
-			return !slices.ContainsFunc(members, func(member raft.Member) bool { return view.GetNodeName(member.ID.GetNode()) == name })
-		}
-		return !log.Committed.IsLogOnly && int(log.Shard) < len(layouts) && !slices.Contains(layouts[log.Shard][:], log.ID.GetNode()) &&
-			!slices.ContainsFunc(missingNodes, isUnlisted)
-	}
-	for shard, logs := range logsByShard {
-		if len(successors[uint32(shard)]) > 0 && !slices.ContainsFunc(logs, isMoveUnfinished) {
-			count++
-		}
-	}
-	return count
 }

@@ -1,7 +1,6 @@
 package disks
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -201,49 +200,6 @@ func TestPromotionOfOutdatedReplicaNeedsConfirmation(t *testing.T) {
 		require.Subset(t, report.Shards[0].MissingMembers, successorNames)
 		require.Len(t, c.CheckPromotion(report), 3)
 	})
-}
-
-// The layout omits the drained node, but its successor has no copy yet. With isStopped, the node misses the drain and a sync write.
-func TestFenceDuringDrainRefusesOnlyOutdatedReplica(t *testing.T) {
-	t.Parallel()
-	for _, isStopped := range []bool{false, true} {
-		t.Run(fmt.Sprint("isStopped=", isStopped), func(t *testing.T) {
-			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 5, ShardCount: 1}, func(c *sim.Cluster) {
-				c.WaitUntilSettled()
-				layout := c.GetLayout(0)
-				drained, learner := layout[topology.SlotSecondaryVoter], layout[topology.SlotLearner]
-				if isStopped {
-					drained.HoldDown()
-				}
-				c.RunAdmin(&twinkvv1.DrainNodeRequest{Name: drained.Spec.Name})
-				c.WaitUntil("the new layout", time.Minute, func() bool { return c.GetLayout(0) != layout })
-				for _, p := range c.GetLayout(0) {
-					if !slices.Contains(layout[:], p) {
-						c.Network.Block(layout[:], []*sim.Process{p})
-					}
-				}
-				simtest.RunPuts(c, 1)
-				c.RunFor(3 * time.Second)
-				evidence := c.DestroySite(simtest.East)
-				learner.HoldDown()
-				if isStopped {
-					simtest.Release(drained)
-					c.RunFor(time.Second)
-				}
-				_, err := promotion.FencePrimary(c.NewCoordinator(nil), evidence)
-				if isStopped {
-					require.ErrorIs(t, err, promotion.ErrReplicasOutdated)
-					simtest.Release(learner)
-					c.RunFor(time.Second)
-					_, err = promotion.FencePrimary(c.NewCoordinator(nil), evidence)
-				}
-				require.NoError(t, err)
-				report, err := promotion.PromoteSecondary(c.NewCoordinator(nil), promotion.PromoteOptions{})
-				require.NoError(t, err)
-				require.Empty(t, c.CheckPromotion(report))
-			})
-		})
-	}
 }
 
 // The shard leaves the late node before that reports its import.
