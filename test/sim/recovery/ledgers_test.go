@@ -144,14 +144,22 @@ func (s *scenario) recordRestoredTransfers(takenAt time.Duration) {
 	}
 }
 
-// revertPartOfLedger requires a refusal to revert one account, once the cluster has committed a transaction across tags.
+// revertPartOfLedger requires a refusal to revert one account, once a transaction across tags has written it. The revert reads only
+// the shard of that account, and splits nothing if that has had no such transaction.
 func (s *scenario) revertPartOfLedger() {
 	s.runTraffic()
 	asOf, ledger := s.pastTimes[len(s.pastTimes)-1], s.Bank.Ledgers[len(s.Bank.Ledgers)-1]
-	if s.hasHistory(asOf) && slices.ContainsFunc(ledger.Calls, func(call *bank.Call) bool {
-		return call.IsAcknowledged() && call.Start > s.historyStartedAt && call.Start > s.changedAt && len(call.Transaction.ListReceiptKeys()) > 1
-	}) {
-		result := s.runCommand("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), "--prefix="+ledger.Accounts[0])
+	var receiptKeys []string
+	for _, call := range ledger.Calls {
+		if call.IsAcknowledged() && call.Start > s.historyStartedAt && call.Start > s.changedAt && len(call.Transaction.ListReceiptKeys()) > 1 {
+			receiptKeys = append(receiptKeys, call.Transaction.ListReceiptKeys()...)
+		}
+	}
+	index := slices.IndexFunc(ledger.Accounts, func(prefix string) bool {
+		return slices.ContainsFunc(receiptKeys, func(key string) bool { return strings.HasPrefix(key, prefix) })
+	})
+	if s.hasHistory(asOf) && index >= 0 {
+		result := s.runCommand("revert", "--confirm", sim.ClusterName, "--as-of="+formatTime(asOf), "--prefix="+ledger.Accounts[index])
 		s.checkRefusal("revert of a part of a ledger", result, splitRefusal)
 	}
 }
