@@ -12,4 +12,5 @@ That keeps the recovery of a local cluster free of the flag. The bind to any oth
 **Cost.** On separate machines, the recovery of most running nodes needs the flag even if only their processes have ended.
 
 **Test.** `TestRefusedConnectionDoesNotShowStoppedNode`. It replaces the expected failure in the simulation, which supplied the wrong answer itself.
+`TestRecoveryRefusesRunningNodesBehindConnectionResets` requires the refusal itself, with a real reset.
 On real processes, a firewall reset all connections to four of six nodes. Before the fix, both sides paid out one balance. After it the command refused, and it succeeded once those nodes were killed (one run each).

@@ -8,6 +8,8 @@
 
 **Fix.** A missing size counts as a node that may serve, so the command refuses before the retirement. That also covers a node that has missed the finalization of cluster version 6.
 
+**Cost.** `dr import` needs the flag for each dead node that has missed the promotion. `TestRandomRecoveries` failed on that refusal (seed 44), and now requires it.
+
 **Wrong guess.** The controllers seemed able to store a size before the node has the control copy that makes it need leases. A guard against that changed no test: the copy arrives with the admission, before the first request for a lease.
 
 **Test.** `TestRecoveryRefusesPromotedNodesWithoutLease`. `TestPeersStopRetiredNodesThatNeverPaused` cut its nodes off before their first grant, and now waits for it.

@@ -52,7 +52,7 @@ The refusal changes nothing, and `--allow-partial-transactions` overrides it.
 
 ### A retired majority of the nodes
 
-[The three histories](serving-lease.md#what-no-design-avoids) show that nodes which serve without controllers depend on the operator's statement that they are dead. `dr recover` refuses without `--confirm-powered-off`, so the limit needs a false one.
+[The three histories](serving-lease.md#what-no-design-avoids) show that nodes which serve without controllers depend on the operator's statement that they are dead. `dr recover` refuses without `--confirm-powered-off`, so the limit needs a false one. That was untrue while the command [ignored removed nodes](../bugs/recover-ignores-removed-running-node.md).
 
 The earlier decision is a lease from the controllers alone. It does not end the case: a partition that hides most storage nodes can hide most controllers too, and `dr recover-controllers` then takes the same statement about those.
 Without any such command, the loss of two controllers would end the cluster. With a lease from the secondary site, a link cut would stop the primary site.

@@ -42,6 +42,7 @@ If it serves in A, it serves in B, and `dr recover` is safe there only if the op
 The other choice was built: a quorum size of half of the nodes, rounded up. The stored bound keeps it safe as long as `--confirm-powered-off` is true.
 But the loss of either of two equal sites then needs that flag, as do any two nodes of four (`TestRetiredNodesServeNothingBehindPartition` failed with that refusal).
 A flag that the common recovery needs is no longer checked, and a false one pays out a balance twice. The stop needs the loss of two controllers and of the link together, and loses nothing. It was kept.
+At first the chosen design [needed the flag for half of the nodes too](../bugs/recover-refuses-half-of-nodes.md). It still can if they fail more than half a report interval apart.
 
 ## What the wait broke
 
@@ -62,7 +63,7 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 Those two nodes are in history B above, so no rule of theirs can stop them without stopping a site that runs alone and loses its controllers. A fixed size of half of all nodes, or a time limit on a reduced size, would do just that.
 So the command must know. The controllers store a lower bound of each node's size: a lower size is committed before it is granted, and a higher one after the node has acknowledged it.
 `dr recover` and `dr import` count the dead nodes that are not [known to be stopped](../bugs/connection-reset-counts-as-stopped.md). If these reach the bound of one of them, the command refuses before the retirement, until `--confirm-powered-off` (`TestRecoveryRefusesMinorityWithEarlierQuorumSize`).
-That also covers a hidden majority. `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
+That also covers a hidden majority, and [nodes that were removed during the partition](../bugs/recover-ignores-removed-running-node.md). `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
 
 It costs one controller commit and one control copy whenever half of the number of running nodes changes, and a second run of the command after most running machines have lost power.
 

@@ -88,12 +88,24 @@ func newRecoverCommand(globals *cmdutil.Globals) *cobra.Command {
 			return explainRecoveryError(err)
 		}
 		err = errors.Join(printRecoveryReport(globals, command, report), explainRecoveryError(err))
-		if err != nil || options.DryRun || *isWaitSkipped || len(report.Shards) == 0 {
+		if err != nil || options.DryRun || len(report.Shards) == 0 {
 			return err
 		}
-		return explainRecoveryError(waitForPrimaryMajority(command, coordinator, report))
+		if !*isWaitSkipped {
+			err = explainRecoveryError(waitForPrimaryMajority(command, coordinator, report))
+		}
+		return errors.Join(err, checkUnavailableShards(report))
 	}
 	return command
+}
+
+// checkUnavailableShards fails if report has shards that no run of `dr recover` can force.
+func checkUnavailableShards(report *twinkvv1.ShardRecoveryReport) error {
+	if report.UnavailableShardCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d shards have no surviving replica, and stay unavailable\nRun 'twinkv dr import' on the disks of their nodes. "+
+		"If none is readable, restore a backup into a new cluster", report.UnavailableShardCount)
 }
 
 // waitForPrimaryMajority prints each change of the number of remaining shards.

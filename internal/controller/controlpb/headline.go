@@ -197,7 +197,8 @@ func chooseUnavailableAdvice(status *twinkvv1.Status) string {
 			deadNames[deadSiteIndex], describeFence(status))
 	case len(deadNames) > 0:
 		return fmt.Sprintf("%s If that is impossible, make sure that they stay down and run `twinkv dr recover --dead-nodes %s --confirm-nodes-dead %s`. "+
-			"If one of their disks is readable, first see %s.", restartAdvice, strings.Join(deadNames, ","), status.ClusterName, page)
+			"A shard that has lost every replica needs one of their disks or a backup instead. If one of their disks is readable, first see %s.",
+			restartAdvice, strings.Join(deadNames, ","), status.ClusterName, page)
 	default:
 		return restartAdvice + " If the shards stay unavailable and those disks are lost, see " + page + "."
 	}

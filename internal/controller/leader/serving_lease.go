@@ -42,7 +42,7 @@ func (l *Leader) decideQuorumSizes() *controlpb.Change {
 		size := record.MinQuorumSize
 		switch {
 		case !s.IsAdmitted || !l.sessions.IsFresh(s) || s.Report.SentInstant == 0:
-		case size == 0 || currentSize < size:
+		case size == 0 || currentSize < size && s.Contact.IsLive(l.now, timing.QuorumReductionTimeout):
 			size = currentSize
 		case s.QuorumSize == currentSize && s.Report.GrantedInstant >= s.QuorumSizeSince:
 			size = currentSize

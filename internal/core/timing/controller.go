@@ -58,6 +58,9 @@ const (
 const (
 	// ReportTimeout is the age at which a report no longer counts. It tolerates one lost and one late report.
 	ReportTimeout = 3 * ReportInterval
+	// QuorumReductionTimeout is the age at which a report no longer lowers the stored quorum size of its node. Of nodes that stop
+	// together, each has an older report when the first reaches ReportTimeout.
+	QuorumReductionTimeout = ReportTimeout - ReportInterval*3/2
 	// ReportCollectionTime is how long a new or resumed leader collects reports before it acts on them.
 	ReportCollectionTime = 3 * FastReportInterval
 	// ImpairmentGap is how long the secondary site must be usable to end an episode of impairment. A shard that

@@ -15,6 +15,8 @@ import (
 var ErrDeadNodesMayServe = errors.New("the dead nodes may still run and acknowledge writes")
 
 // checkLeaseQuorum fails if those of deadNames that may run can keep serving after their retirement, unless options confirm that they are off.
+// Nodes that have missed a removal still count the removed node. So it counts here too, even outside deadNames, until it has a
+// RemovedStateID: every shard has then had a leader that knows of the removal.
 func checkLeaseQuorum(c *failover.Coordinator, view *failover.ClusterView, options RecoverOptions, deadNames []string) error {
 	if options.ConfirmPoweredOff != "" {
 		if options.ConfirmPoweredOff != view.Name {
@@ -29,9 +31,14 @@ func checkLeaseQuorum(c *failover.Coordinator, view *failover.ClusterView, optio
 		}
 	}
 	var isolated, silent []topology.Node
-	for _, node := range view.ListNodes() {
+	for _, node := range view.Nodes {
 		_, hasAnswered := view.Clocks[node.ID]
 		switch {
+		case node.Role != topology.RoleStorage:
+		case node.State == topology.NodeRemoved:
+			if node.RemovedStateID == 0 && !c.IsNodeStopped(node) {
+				silent = append(silent, node)
+			}
 		case !slices.Contains(deadNames, node.Name) || view.FindState(node.ID) != nil || slices.Contains(view.EmptyNodeNames, node.Name):
 		case hasAnswered: // omitIsolatedSite has shown that these elect no leader without a silent node.
 			isolated = append(isolated, node)

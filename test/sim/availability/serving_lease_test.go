@@ -54,7 +54,12 @@ func startAsyncMaintenance(c *sim.Cluster) {
 // recoverBesideIsolatedNodes separates the nodes from all other servers and from the operator, who retires them at once.
 // It reports whether one of them then answers a client's get or put.
 func recoverBesideIsolatedNodes(c *sim.Cluster, t *testing.T, isolated []*sim.Process, confirmPoweredOff string) (isServed bool, err error) {
-	coordinator := c.NewCoordinator(nil)
+	return recoverWithCoordinator(c, t, c.NewCoordinator(nil), isolated, confirmPoweredOff)
+}
+
+func recoverWithCoordinator(
+	c *sim.Cluster, t *testing.T, coordinator *failover.Coordinator, isolated []*sim.Process, confirmPoweredOff string,
+) (isServed bool, err error) {
 	isolateProcesses(c, isolated)
 	coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
 	var names []string

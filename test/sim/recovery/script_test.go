@@ -25,6 +25,7 @@ var scripts = map[string]func(*scenario){
 	"retry-after-promotion":              (*scenario).retryAfterRevertAndPromotion,
 	"dry-run-after-prefix-restore":       (*scenario).previewAfterPrefixRestore,
 	"finished-revert-with-lagging-shard": (*scenario).repeatFinishedRevert,
+	"recover-without-replica":            (*scenario).recoverWithoutReplica,
 	"revert-after-removal":               (*scenario).revertAfterRemoval,
 	"revert-to-late-time":                (*scenario).revertToUnreplicatedTime,
 	"revert-with-lagging-shard":          (*scenario).revertWithLaggingShard,
@@ -65,6 +66,8 @@ func setScriptOptions(name string, options *sim.Options) {
 		options.NodeCount, options.ShardCount = 3, 1
 	case containsAny(name, "-after-transfer", "-after-reverted-restore", "-after-partial-reverts"):
 		options.NodeCount, options.ShardCount = 4, 12
+	case name == "recover-without-replica":
+		options.NodeCount, options.ShardCount = 5, 8
 	case name == "salvage-of-shared-range":
 		options.NodeCount, options.ShardCount, options.Settings.RepairAfter = 3, 6, time.Hour
 	case name == "export-without-current-replica":
