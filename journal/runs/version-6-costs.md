@@ -51,6 +51,23 @@ The same method. No write failed. The host withheld 39 s from the first round of
 
 By the medians, a write takes 2 to 3% more CPU time, a transfer 6% more, and the peak of transfers is 5% lower. The spread of the runs is about as large, but transfers took more CPU time in all three pairs.
 
+## With a new CPU profile
+
+The same method, after `bench/cpu.pgo` was rewritten on d982db42. No write failed. The host withheld 335, 218 and 113 s from dc4230ee, and 223, 171 and 240 s from 12f06359, of about 1,000 s in each round.
+
+| Run | Figure | dc4230ee | 12f06359 |
+|---|---|---|---|
+| The reference run | Server CPU for a write, µs | 225, 191, 191 | 210, 207, 212 |
+| | Write p99, ms | 92, 29, 27 | 58, 39, 60 |
+| `bench/targets.sh peak` | Thousand writes/s | 312, 420, 470 | 347, 402, 361 |
+| | Server CPU, µs | 50.5, 44.2, 42.6 | 50.6, 47.6, 49.5 |
+| `bench/transfers.sh peak` | Thousand transfers/s | 64, 73, 89 | 76, 90, 84 |
+| | Server CPU, µs | 220, 191, 182 | 191, 184, 192 |
+| `bench/targets.sh transactions` | Thousand transactions/s | 152, 164, 160 | 197, 152, 135 |
+| | Server CPU, µs | 98, 94, 95 | 97, 104, 108 |
+
+By the medians, a write takes 10 to 12% more CPU time and its peak is 14% lower, while the peak of transfers is 16% higher. The figures follow the withheld time, so this series decides nothing about a bound of 3%.
+
 ## Slow nodes, catch-up, promotion and scans
 
 Each scenario had its own cluster and cores, and up to four ran side by side on one disk. dc4230ee missed the bound of each scenario in every run, and 3dedefca met it in every run.
