@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -25,11 +24,6 @@ const (
 	budgetedHeapSize       = 384 << 20
 	minLimitedHeadroom     = 32 << 20
 	limitedHeadroomDivisor = 6
-	// Meanwhile the runtime's memory is limited to 1.25 times the cache plus runtimeMemorySize, which leaves the rest to the
-	// executable's pages. That limit leaves at least minRuntimeHeadroom plus a fraction of the live size for garbage.
-	runtimeMemorySize      = 448 << 20
-	minRuntimeHeadroom     = 16 << 20
-	runtimeHeadroomDivisor = 16
 	// minLiveHeapSize is the runtime's own floor for the heap size that the percentage applies to.
 	minLiveHeapSize = 4 << 20
 )
@@ -63,55 +57,19 @@ type heapSizes struct {
 	usesBuffers func() bool
 }
 
-// collectorTuning applies until the next collection.
-type collectorTuning struct{ headroom, memoryLimit int64 }
-
-func (s heapSizes) computeTuning(liveSize int64) collectorTuning {
-	headroom := computeHeapHeadroom(liveSize, s.cacheSize)
-	if !s.usesBuffers() {
-		return collectorTuning{headroom, math.MaxInt64}
-	}
-	limit := computeMemoryLimit(liveSize, measureRuntimeOverhead(), s.cacheSize)
-	return collectorTuning{min(headroom, computeBudgetedHeadroom(liveSize, s.cacheSize)), limit}
-}
-
 func tuneCollector(sizes heapSizes) {
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	tuning := sizes.computeTuning(liveSize)
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(tuning.memoryLimit)
+	headroom := computeHeapHeadroom(liveSize, sizes.cacheSize)
+	if sizes.usesBuffers() {
+		headroom = min(headroom, computeBudgetedHeadroom(liveSize, sizes.cacheSize))
 	}
-	debug.SetGCPercent(int(100 * tuning.headroom / liveSize))
+	debug.SetGCPercent(int(100 * headroom / liveSize))
 	// The cleanup of an unreachable object runs after the next collection.
 	runtime.AddCleanup(new(*int), tuneCollector, sizes)
 }
 
 func computeBudgetedHeadroom(liveSize, cacheSize int64) int64 {
 	return max(cacheSize+cacheSize/heapHeadroomDivisor+budgetedHeapSize-liveSize, minLimitedHeadroom+liveSize/limitedHeadroomDivisor)
-}
-
-// computeMemoryLimit returns the soft limit of the runtime. Unlike the headroom, it covers the free pages that the runtime has not
-// returned, and a live size that grows during a collection. A live size beyond the budget, as with many replicas, has no limit.
-func computeMemoryLimit(liveSize, overheadSize, cacheSize int64) int64 {
-	cacheBudget := cacheSize + cacheSize/heapHeadroomDivisor
-	if liveSize > cacheBudget+budgetedHeapSize {
-		return math.MaxInt64
-	}
-	return max(cacheBudget+runtimeMemorySize, overheadSize+liveSize+minRuntimeHeadroom+liveSize/runtimeHeadroomDivisor)
-}
-
-// measureRuntimeOverhead returns the size of the stacks and the metadata, which count towards the limit.
-func measureRuntimeOverhead() int64 {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}}
-	for _, class := range []string{"objects", "unused", "free", "released"} {
-		samples = append(samples, metrics.Sample{Name: "/memory/classes/heap/" + class + ":bytes"})
-	}
-	metrics.Read(samples)
-	size := samples[0].Value.Uint64()
-	for _, sample := range samples[1:] {
-		size -= sample.Value.Uint64()
-	}
-	return int64(size)
 }
 
 // computeHeapHeadroom lets no heap below cacheSize grow beyond 1.25 times that size plus spareHeadroom.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"math"
 	"runtime"
 	"runtime/metrics"
 	"testing"
@@ -46,30 +45,18 @@ func TestFullCacheAndBuffersLeaveRoomOutsideHeap(t *testing.T) {
 }
 
 // liveSize is from the heap profile of a node whose feeds read a large window. Half of it is outside the buffer memory.
-func TestMemoryLimitKeepsFeedsAfterLargeWritesWithinBudget(t *testing.T) {
-	const cacheSize, liveSize, overheadSize, executableSize = 32 << 20, 364 << 20, 64 << 20, 64 << 20
-	require.LessOrEqual(t, computeMemoryLimit(liveSize, overheadSize, cacheSize)+executableSize, int64(cacheSize*5/4+512<<20))
-}
-
-func TestMemoryLimitLeavesHeadroomAtAnyLiveSize(t *testing.T) {
-	for _, cacheSize := range []int64{16 << 20, 1 << 30, 8 << 30} {
-		for liveSize := int64(minLiveHeapSize); liveSize < 32<<30; liveSize += liveSize / 10 {
-			require.Greater(t, computeMemoryLimit(liveSize, liveSize/20, cacheSize), liveSize+liveSize/20+liveSize/runtimeHeadroomDivisor)
-		}
-	}
-}
-
-func TestMemoryLimitAppliesOnlyWhileBuffersAreUsed(t *testing.T) {
-	require.EqualValues(t, runtimeMemorySize, heapSizes{0, func() bool { return true }}.computeTuning(100<<20).memoryLimit)
-	require.EqualValues(t, math.MaxInt64, heapSizes{0, func() bool { return false }}.computeTuning(100<<20).memoryLimit)
+func TestKnownIssueFeedsAfterLargeWritesExceedNodeMemory(t *testing.T) {
+	const cacheSize, liveSize, nonHeapSize = 32 << 20, 364 << 20, 128 << 20
+	knownissue.ExpectFailure(t, func(t assert.TestingT) {
+		assert.LessOrEqual(t, liveSize+computeBudgetedHeadroom(liveSize, cacheSize)+nonHeapSize, int64(cacheSize*5/4+512<<20))
+	})
 }
 
 // liveSize is the highest measured one of a node with 100,000 replicas, plus the usual limit of the feeds' shares.
 func TestKnownIssueFeedsBesideManyReplicasExceedNodeMemory(t *testing.T) {
 	const cacheSize, liveSize, nonHeapSize, replicaBudget = 64 << 20, (525 + 192) << 20, 128 << 20, 90_000 * 4 << 10
-	heapSize := min(liveSize+computeBudgetedHeadroom(liveSize, cacheSize), computeMemoryLimit(liveSize, 0, cacheSize))
 	knownissue.ExpectFailure(t, func(t assert.TestingT) {
-		assert.LessOrEqual(t, heapSize+nonHeapSize, int64(cacheSize*5/4+512<<20+replicaBudget))
+		assert.LessOrEqual(t, liveSize+computeBudgetedHeadroom(liveSize, cacheSize)+nonHeapSize, int64(cacheSize*5/4+512<<20+replicaBudget))
 	})
 }
 

@@ -55,7 +55,7 @@ Stalled consumers hold memory too, so one waiter starts after each 10 s without 
 | Shares, without the retained values of delivered changes | 2 finished in 60 s, with 621 MiB. One feed alone took 4 s, and four took 14 s |
 | That, with admission (chosen) | All finished in 32 s with 634 MiB, and in a second run in 31 s with 701 MiB |
 
-That missed the documented 552 MiB, until the node [limited the runtime](../bugs/feeds-after-large-writes-exceed-node-memory.md). The live heap was 364 MB, of which the readers had about half. The collector's limit assumes 64 MiB outside the cache and the buffers, but the write buffers alone had that much. The peak of 701 MiB had a live heap of only 298 MB, and is unexplained. With 30,000 transfers, all 16 finished in 6 s, with 630 MiB.
+The documented 552 MiB is still missed, and a [soft limit of the runtime](../bugs/feeds-after-large-writes-exceed-node-memory.md) was reverted. The live heap was 364 MB, of which the readers had about half. The collector's limit assumes 64 MiB outside the cache and the buffers, but the write buffers alone had that much. The peak of 701 MiB had a live heap of only 298 MB, and is unexplained. With 30,000 transfers, all 16 finished in 6 s, with 630 MiB.
 
 On 6,000 shards, the command line read three backlogs three times with each binary, alternately, on a loaded machine. Its CPU time in seconds:
 

@@ -2,6 +2,7 @@
 
 These are all runs, on real processes with two processors each. Other work loaded the 32 cores with 70 to 260 runnable threads, so the times are only rough.
 No node had a hard memory limit. Each figure is the peak resident memory (`VmHWM`) in MiB, so no run shows that a node survives such a limit.
+The runs named "Final" had the soft limit too. It was [later reverted](../bugs/feeds-after-large-writes-exceed-node-memory.md), so the peaks of the released node can be higher.
 
 ## The reproductions of the memory bugs
 
