@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/puvela/twinkv/internal/core/base"
@@ -8,8 +9,13 @@ import (
 	"github.com/puvela/twinkv/internal/storage/space"
 )
 
-// floorSampleCount is the number of samples that cover feed_retention.
-const floorSampleCount = 32
+const (
+	// floorSampleCount is the number of samples that cover feed_retention.
+	floorSampleCount = 32
+	// A floor that is unknown for unknownFloorTimeout after a start means a pause that the controller leader has not seen begin.
+	// The shorter wait of an ordinary restart must not count, because that would double the retained records.
+	unknownFloorTimeout = 5 * time.Second
+)
 
 // Feed decides how far back the replicas of a node keep the commit records of the change feed. A consumer waits for the floor,
 // so feed_retention counts from the time at which that has passed a record. The zero value keeps all records.
@@ -17,6 +23,8 @@ type Feed struct {
 	// floors are earlier values of the floorEpoch of UpdateBound, oldest first. Each is a lower bound until the next one.
 	floors         []floorSample
 	oldestRetained base.Epoch
+	// startedAt is the time of the first call of sampleFloor, or zero.
+	startedAt env.Instant
 }
 
 type floorSample struct {
@@ -47,6 +55,9 @@ func (f *Feed) UpdateBound(c Conditions, floorEpoch base.Epoch) base.Epoch {
 
 // sampleFloor returns the lowest known floor within retention, or zero while the current one is unknown.
 func (f *Feed) sampleFloor(now env.Instant, retention time.Duration, current base.Epoch) base.Epoch {
+	if f.startedAt = cmp.Or(f.startedAt, now); current == 0 && len(f.floors) == 0 && now.Sub(f.startedAt) >= unknownFloorTimeout {
+		f.floors = append(f.floors, floorSample{0, now}) // The consumer may be waiting at any stored record.
+	}
 	if count := len(f.floors); current != 0 && (count == 0 || now.Sub(f.floors[count-1].takenAt) >= retention/floorSampleCount) {
 		f.floors = append(f.floors, floorSample{current, now})
 	}

@@ -43,7 +43,7 @@ func TestStatusNamesNodeThatPausesFeed(t *testing.T) {
 	})
 }
 
-// The restarts make the nodes and the controller leader forget where the feed has paused.
+// The restarts make the nodes and the controller leader forget where the feed has paused. The consumer returns half a retention after the pause.
 func TestPauseBeyondRetentionKeepsCursor(t *testing.T) {
 	t.Parallel()
 	for name, hasRestarts := range map[string]bool{"without restarts": false, "with restarts": true} {
@@ -61,7 +61,11 @@ func TestPauseBeyondRetentionKeepsCursor(t *testing.T) {
 				f.RunFor(100 * time.Second)
 				require.Empty(t, consumer.ListChanges())
 				require.Contains(t, f.findPauseReason(), learner.Spec.Name)
+				consumer.Stop()
 				simtest.Release(learner)
+				f.PollUntil("the end of the pause", time.Minute, func() bool { return f.findPauseReason() == "" })
+				f.RunFor(8 * time.Second)
+				consumer.Start()
 				f.WaitUntilSettled()
 				consumer.CheckCompleteness()
 				require.Len(t, consumer.ListChanges(), 2)
