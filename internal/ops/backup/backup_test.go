@@ -138,3 +138,13 @@ func TestOnlyPartialEpochsRaiseFormatVersion(t *testing.T) {
 		require.Equal(t, expected, stored.FormatVersion)
 	}
 }
+
+func TestHeartbeatsOfEmptyShardWriteNoFile(t *testing.T) {
+	directory, m, _ := buildBackup(t)
+	heartbeat, last := &adminpb.CopyShardResponse{}, &adminpb.CopyShardResponse{Summary: &adminpb.CopySummary{Version: 9}}
+	entry, err := writeShardFile(wrapMemory(directory), nil, 0, makeReceiver(heartbeat, heartbeat, last))
+	require.NoError(t, err)
+	require.Equal(t, m.Shards[0], entry)
+	_, err = disk.ReadFile(directory, makeShardFileName(0, false))
+	require.Error(t, err)
+}

@@ -105,10 +105,12 @@ func (r *pageReader) Read(buffer []byte) (int, error) {
 // tell nothing about an encrypted content.
 func writeShardFile(directory filestore.Directory, recipients agefile.Recipients, shard int, receive receiveFunc) (shardEntry, error) {
 	pages := &pageReader{receive: receive}
-	if pages.receivePage(); pages.err != nil {
-		return shardEntry{}, pages.err
+	for pages.response.GetPage() == nil && pages.response.GetSummary() == nil { // A heartbeat has neither.
+		if pages.receivePage(); pages.err != nil {
+			return shardEntry{}, pages.err
+		}
 	}
-	if pages.response.Page == nil && pages.response.Summary != nil {
+	if pages.response.Page == nil {
 		return makeShardEntry(pages.response.Summary), nil
 	}
 	content, err := recipients.EncryptReader(pages)
