@@ -8,6 +8,7 @@ import (
 )
 
 // maxUnsafeCount bounds the snapshots of a rollbackTracker. Omitting one only moves a rollback further back.
+// It keeps the oldest, for a promotion behind a cut link, and the newest, for one while a secondary node is down.
 const maxUnsafeCount = 1024
 
 // rollbackTracker finds the last delivered cursor that no promotion takes back.
@@ -47,6 +48,9 @@ func (t *rollbackTracker) addCursor(snapshot base.Snapshot) Cursor {
 		t.safe, t.unsafe = snapshot, nil
 		return Cursor{Snapshot: snapshot}
 	}
-	t.unsafe = append(t.unsafe[:min(len(t.unsafe), maxUnsafeCount-1)], snapshot)
+	if len(t.unsafe) == maxUnsafeCount {
+		t.unsafe = slices.Delete(t.unsafe, maxUnsafeCount/2, maxUnsafeCount/2+1)
+	}
+	t.unsafe = append(t.unsafe, snapshot)
 	return Cursor{Snapshot: snapshot, Safe: t.safe}
 }
