@@ -76,6 +76,7 @@ A slow consumer holds its part of such a window for minutes, and it has that par
 | Slow consumers *pin* at most half of the budget. A further one keeps only the IDs that it has delivered, waits, and reads the window again (chosen) | Two fast feeds took [11 to 28 s](../runs/memory-budget-at-larger-sizes.md), where they had not finished in 130 s |
 
 With four slots beside the pinned half, the readers of a test with 32 MiB waited for each other until they failed. A higher limit for the largest of them did not help by itself. The slots now divide the memory that is not pinned.
+A suspended reader first [retries without a pin](../bugs/paused-fast-consumer-stays-suspended.md).
 A window is not suspended after 65,536 changes, so a consumer that becomes slow later pins its memory beyond that half. Slow consumers that start together with a fast one still delay it by a few seconds each.
 
 ## Replicas

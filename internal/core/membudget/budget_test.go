@@ -83,3 +83,19 @@ func TestPinnedSharesLeaveMemoryAndSlotsToOthers(t *testing.T) {
 	require.True(t, second.TryPin())
 	require.False(t, third.TryPin())
 }
+
+func TestShareWithRefusedPinYieldsItsSlot(t *testing.T) {
+	budget := New(1000)
+	pinned, refused, active, waiting := budget.OpenShare(), budget.OpenShare(), budget.OpenShare(), budget.OpenShare()
+	pinned.Add(500)
+	pinned.SetPinned(true)
+	refused.Add(100)
+	refused.SetSlow(true)
+	require.False(t, refused.TryPin())
+	active.Add(100)
+	require.False(t, waiting.TryAdmit(1))
+	active.Close()
+	require.False(t, refused.TryAdmit(2))
+	require.True(t, waiting.TryAdmit(3))
+	require.True(t, refused.TryAdmit(4))
+}

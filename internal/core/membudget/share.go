@@ -119,6 +119,9 @@ func (s *Share) TryAdmit(now time.Duration) bool {
 	}
 	// The slots divide the memory that is not pinned, and each keeps about its size.
 	isSlotFree := activeCount == 0 || activeCount*totalLimit+totalLimit/2 <= maxActiveCount*(totalLimit-pinnedSize)
+	if s.refusedSize > 0 { // Its owner is probably slow, so it yields to those that TryPin has not refused.
+		isSlotFree = isSlotFree && !slices.ContainsFunc(s.budget.shares, func(share *Share) bool { return share.refusedSize == 0 && share.refusedSince != 0 })
+	}
 	if !isSlotFree && now-s.refusedSince < admissionTimeout {
 		return false
 	}

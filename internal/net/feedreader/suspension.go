@@ -9,6 +9,8 @@ import (
 // A window whose held parts fill the buffer occupies a server's memory until the consumer has taken all of it, and only its
 // first changes show whether that consumer is slow. If other slow consumers have pinned their part of the memory, the Reader
 // suspends the window: it keeps only the IDs of the delivered changes, and later reads the window again without those.
+// One pause of a fast consumer looks the same, so the Reader first retries without a pin, and waits for one only if the
+// consumer is slow again before it has been fast.
 
 const (
 	// A window is not suspended after maxDeliveredIDCount changes. Each ID takes about deliveredIDSize bytes.
@@ -25,17 +27,20 @@ const (
 	phaseRecording suspensionPhase = iota
 	// In phaseUnrecorded, the window has delivered too many changes for a suspension, or needs none.
 	phaseUnrecorded
-	// In phaseSuspended and phaseResumed, deliveredIDs is sorted and does not change.
+	// In phaseSuspended, the window reads nothing.
 	phaseSuspended
-	phaseResumed
 )
 
 // suspensionState belongs to one window.
 type suspensionState struct {
 	phase           suspensionPhase
 	hasFilledBuffer bool
-	deliveredIDs    []string
-	suspendedAt     time.Duration
+	// The first skippedCount of deliveredIDs precede the last suspension, and are sorted.
+	deliveredIDs []string
+	skippedCount int
+	suspendedAt  time.Duration
+	// hasRetried is set if the window has resumed without a pin since the last report of a fast consumer.
+	hasRetried bool
 }
 
 // ReportConsumerSpeed says whether the consumer is much slower than the Reader. The caller repeats it while it waits for the
@@ -43,6 +48,7 @@ type suspensionState struct {
 func (r *Reader) ReportConsumerSpeed(isSlow bool) {
 	share, state := r.options.Memory, &r.suspension
 	share.SetSlow(isSlow)
+	state.hasRetried = state.hasRetried && isSlow
 	if !isSlow || r.err != nil || !r.isWindowExposed || !state.hasFilledBuffer || state.phase == phaseSuspended {
 		return
 	}
@@ -62,6 +68,7 @@ func (r *Reader) suspendWindow() {
 	r.window.updateCharge()
 	r.suspension.phase, r.suspension.suspendedAt = phaseSuspended, r.caller.getTime()
 	slices.Sort(r.suspension.deliveredIDs)
+	r.suspension.skippedCount = len(r.suspension.deliveredIDs)
 	r.err = r.caller.handleResults() // This frees the unread pages.
 	r.options.Wake()
 }
@@ -75,10 +82,15 @@ func (r *Reader) resumeWindow() (bool, error) {
 		return err == nil, err
 	}
 	if r.options.Memory.TryPin() {
-		r.suspension.phase = phaseResumed
+		r.stopRecording()
 		return true, nil
 	}
 	now := r.caller.getTime()
+	if !r.suspension.hasRetried && r.options.Memory.TryAdmit(now) {
+		r.options.Memory.SetSlow(false)
+		r.suspension.phase, r.suspension.hasRetried = phaseRecording, true
+		return true, nil
+	}
 	if now-r.suspension.suspendedAt > suspensionTimeout {
 		return false, fmt.Errorf("%w: other slow consumers have held it for timeout=%s", ErrOverloaded, suspensionTimeout)
 	}
@@ -88,12 +100,14 @@ func (r *Reader) resumeWindow() (bool, error) {
 
 // filterDeliveredChanges takes the next changes of the window, and returns those that did not precede its suspension.
 func (r *Reader) filterDeliveredChanges(changes []*Change) []*Change {
-	switch state := &r.suspension; {
-	case state.phase == phaseResumed:
-		return slices.DeleteFunc(changes, func(change *Change) bool {
-			_, isDelivered := slices.BinarySearch(state.deliveredIDs, change.ID)
+	state := &r.suspension
+	if state.skippedCount > 0 {
+		changes = slices.DeleteFunc(changes, func(change *Change) bool {
+			_, isDelivered := slices.BinarySearch(state.deliveredIDs[:state.skippedCount], change.ID)
 			return isDelivered
 		})
+	}
+	switch {
 	case state.phase != phaseRecording:
 	case r.options.Memory == nil || r.window.isJoined || len(state.deliveredIDs)+len(changes) > maxDeliveredIDCount:
 		r.stopRecording()
@@ -106,13 +120,16 @@ func (r *Reader) filterDeliveredChanges(changes []*Change) []*Change {
 	return changes
 }
 
+// stopRecording keeps only the IDs that the window must skip.
 func (r *Reader) stopRecording() {
-	r.options.Memory.Add(-len(r.suspension.deliveredIDs) * deliveredIDSize)
-	r.suspension.phase, r.suspension.deliveredIDs = phaseUnrecorded, nil
+	state := &r.suspension
+	r.options.Memory.Add((state.skippedCount - len(state.deliveredIDs)) * deliveredIDSize)
+	state.phase, state.deliveredIDs = phaseUnrecorded, append([]string(nil), state.deliveredIDs[:state.skippedCount]...)
 }
 
 // endSuspension follows the end of a window.
 func (r *Reader) endSuspension() {
+	r.suspension.skippedCount = 0
 	r.stopRecording()
 	r.options.Memory.SetPinned(false)
 	r.suspension = suspensionState{}

@@ -53,8 +53,9 @@ func TestSlowConsumersDelayNoFastFeed(t *testing.T) {
 	})
 }
 
-// readWithSuspension suspends the only window after its first changes, while other has pinned half of the memory.
-func (c *testCluster) readWithSuspension(onSuspension func(other *membudget.Share)) ([]Event, error) {
+// readWithSuspension suspends the only window after each delivery of changes for which shouldSuspend holds, while other has pinned
+// half of the memory.
+func (c *testCluster) readWithSuspension(shouldSuspend func(reader *Reader, other *membudget.Share) bool) ([]Event, error) {
 	c.addLargeTransactions(20, 20, 30, 600)
 	c.addEpoch(0)
 	const memorySize = 64 << 20
@@ -63,11 +64,10 @@ func (c *testCluster) readWithSuspension(onSuspension func(other *membudget.Shar
 	other.Add(memorySize / 2)
 	other.SetPinned(true)
 	return c.readAll(Options{Memory: share}, func(reader *Reader, events []Event) {
-		if len(events) > 0 && reader.suspension.phase == phaseRecording && reader.window != nil {
+		if len(events) > 0 && reader.suspension.phase == phaseRecording && reader.window != nil && !reader.window.isJoined && shouldSuspend(reader, other) {
 			reader.ReportConsumerSpeed(true)
 			require.Equal(c.t, phaseSuspended, reader.suspension.phase)
 			require.Less(c.t, budget.GetUsedSize(), int64(memorySize/2+1<<20))
-			onSuspension(other)
 		}
 	})
 }
@@ -75,15 +75,37 @@ func (c *testCluster) readWithSuspension(onSuspension func(other *membudget.Shar
 func TestSuspendedWindowDeliversEachChangeOnce(t *testing.T) {
 	runClusterWithShards(t, 1000, func(t *testing.T, c *testCluster) {
 		startedAt := time.Now()
-		c.checkLargeTransactions(c.readWithSuspension(func(other *membudget.Share) { time.AfterFunc(20*time.Second, other.Close) }))
+		c.checkLargeTransactions(c.readWithSuspension(func(_ *Reader, other *membudget.Share) bool {
+			time.AfterFunc(20*time.Second, other.Close)
+			return true
+		}))
 		require.GreaterOrEqual(t, time.Since(startedAt), 20*time.Second)
 	})
+}
+
+// The consumer is fast before each of its pauses, and the pinned memory is never released.
+func TestPausesOfFastConsumerNeedNoPin(t *testing.T) {
+	for _, expectedCount := range []int{1, 3} {
+		runClusterWithShards(t, 1000, func(t *testing.T, c *testCluster) {
+			startedAt, pauseCount := time.Now(), 0
+			c.checkLargeTransactions(c.readWithSuspension(func(reader *Reader, _ *membudget.Share) bool {
+				reader.ReportConsumerSpeed(false)
+				if pauseCount == expectedCount {
+					return false
+				}
+				pauseCount++
+				return true
+			}))
+			require.Equal(t, expectedCount, pauseCount)
+			require.Less(t, time.Since(startedAt), 5*time.Second)
+		})
+	}
 }
 
 func TestSuspendedWindowTimesOut(t *testing.T) {
 	runClusterWithShards(t, 1000, func(t *testing.T, c *testCluster) {
 		c.readTimeout = 2 * suspensionTimeout
-		_, err := c.readWithSuspension(func(*membudget.Share) {})
+		_, err := c.readWithSuspension(func(*Reader, *membudget.Share) bool { return true })
 		require.ErrorIs(t, err, ErrOverloaded)
 	})
 }
