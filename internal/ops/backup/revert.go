@@ -223,8 +223,10 @@ func (r *reverter) compareShard(ctx context.Context, shard int) (Totals, error) 
 	var changes KeyChanges
 	var totals Totals
 	summary, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
-		totals.addItem(item)
-		changes.addWrite(new(r.makeWrite(shard, item)))
+		if !isUnchangedKey(item) {
+			totals.addItem(item)
+			changes.addWrite(new(r.makeWrite(shard, item)))
+		}
 		return nil
 	})
 	if err != nil {
@@ -268,9 +270,14 @@ func (r *reverter) changeShards(ctx context.Context) (Totals, error) {
 
 func (r *reverter) stageShard(ctx context.Context, shard int, changes *KeyChanges) error {
 	stager := r.job.newStager(r.limiter, r.current.Epoch, len(r.job.shards))
+	checkReplication := sync.OnceValues(func() (bool, error) { return r.checkReplication(ctx, shard) })
 	_, err := r.nodes.visitItems(ctx, shard, r.createdAt, r.listDifferences, func(item *adminpb.Item) error {
 		write := r.makeWrite(shard, item)
-		changes.addWrite(&write)
+		if !isUnchangedKey(item) {
+			changes.addWrite(&write)
+		} else if isReplicated, err := checkReplication(); isReplicated || err != nil {
+			return err
+		}
 		return stager.addWrite(ctx, shard, write)
 	})
 	if err != nil {
@@ -283,6 +290,19 @@ func (r *reverter) stageShard(ctx context.Context, shard int, changes *KeyChange
 		return err
 	}
 	return stager.sendParts(ctx)
+}
+
+// isUnchangedKey reports whether the reverted writes cancel in the key of item, which is from listDifferences. After a promotion,
+// a retry or a conflict can replace some of them, and the others then no longer cancel. So the revert writes such a key too,
+// unless both sites have all those writes.
+func isUnchangedKey(item *adminpb.Item) bool {
+	return item.Kind == adminpb.ItemKind_ITEM_KIND_UNCHANGED || item.Kind == adminpb.ItemKind_ITEM_KIND_ABSENT && item.Version == 0
+}
+
+// checkReplication reports whether both sites have all writes of shard before r.current.
+func (r *reverter) checkReplication(ctx context.Context, shard int) (bool, error) {
+	response, err := r.job.submitOperation(ctx, shard, command.JobQuery)
+	return base.StateID(response.GetStateId()).GetMode() == base.ModeSync, err
 }
 
 // makeWrite converts an item of listDifferences.

@@ -403,6 +403,7 @@ func (e *shardExport) copyDifferences() error {
 	if err := e.findPartialTransactions(); err != nil {
 		return err
 	}
+	listsUnchangedKeys := e.service.node.GetTopology().ClusterVersion >= version.V6
 	for past, err := range e.view.IterateDifferences(e.last.Epoch, e.first.Epoch, e.request.Prefix) {
 		if err != nil {
 			return err
@@ -416,10 +417,14 @@ func (e *shardExport) copyDifferences() error {
 			current = page.Items[0]
 		}
 		hasSameValue := (past.Version == 0) == (current.Version == 0) && bytes.Equal(past.Value, current.Value)
-		if hasSameValue && past.Expiry.ExpiresAt == current.Expiry.ExpiresAt {
-			continue
-		}
 		encoded := encodeItem(past)
+		if hasSameValue && past.Expiry.ExpiresAt == current.Expiry.ExpiresAt {
+			if !listsUnchangedKeys {
+				continue
+			} else if past.Version != 0 {
+				encoded.Kind = adminpb.ItemKind_ITEM_KIND_UNCHANGED
+			}
+		}
 		encoded.Version, encoded.ExpiryClockMs = uint64(current.Version), new(e.view.GetExpiryClock())
 		if err := e.addItem(encoded); err != nil {
 			return err

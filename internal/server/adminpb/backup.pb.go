@@ -136,7 +136,7 @@ const (
 	ItemKind_ITEM_KIND_VALUE ItemKind = 0
 	// The key does not exist.
 	ItemKind_ITEM_KIND_ABSENT ItemKind = 1
-	// The key has the value that it has, with the same version, at base_snapshot.
+	// The key has the value that it has, with the same version, at base_snapshot. In ListDifferences, only the value is the same.
 	ItemKind_ITEM_KIND_UNCHANGED ItemKind = 2
 )
 

@@ -47,7 +47,8 @@ type BackupClient interface {
 	// The last response has the summary.
 	CopyShard(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
-	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
+	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there. From cluster version 6 on, it also
+	// streams the written keys that do not differ: with ITEM_KIND_UNCHANGED, or with ITEM_KIND_ABSENT and version zero.
 	ListDifferences(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
 	// ListKeys streams the keys of a shard at a snapshot, with their versions and without their values.
 	ListKeys(ctx context.Context, in *CopyShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyShardResponse], error)
@@ -291,7 +292,8 @@ type BackupServer interface {
 	// The last response has the summary.
 	CopyShard(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	// ListDifferences streams, in order, each key whose value at base_snapshot differs from that at snapshot, as it is at
-	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there.
+	// base_snapshot. Its version is the one at snapshot, or zero if it is absent there. From cluster version 6 on, it also
+	// streams the written keys that do not differ: with ITEM_KIND_UNCHANGED, or with ITEM_KIND_ABSENT and version zero.
 	ListDifferences(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
 	// ListKeys streams the keys of a shard at a snapshot, with their versions and without their values.
 	ListKeys(*CopyShardRequest, grpc.ServerStreamingServer[CopyShardResponse]) error
