@@ -101,7 +101,7 @@ type reverter struct {
 
 // Revert writes their values at options.AsOf to the keys with options.Prefix that differ from them, and deletes those
 // that did not exist then. A retry of a reverted write then executes again. All shards change, or none.
-// Repeating a revert is harmless.
+// Repeating a revert is harmless. See isUnchangedKey for the further writes outside sync.
 func Revert(ctx context.Context, cluster Cluster, options RevertOptions) (*RevertReport, error) {
 	r := &reverter{RevertOptions: options, limiter: options.makeLimiter()}
 	var err error

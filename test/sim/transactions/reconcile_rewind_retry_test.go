@@ -267,3 +267,22 @@ func TestRemovedAndDroppedConflictsKeepTheirOrder(t *testing.T) {
 		d.requireBalances(100, 100, 100)
 	})
 }
+
+// commitRewind omits a key whose value equals the target, as a revert of version.V5 does in every mode.
+func TestKnownIssueEarlierRevertOmitsUnchangedCounter(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		var credit, debit command.Request
+		dropTransactions(d, promotion.PromoteOptions{}, func() {
+			target := d.createRevertTarget()
+			credit, debit = d.commitWrites(d.makeAddition(1, 10)), d.commitWrites(d.makeAddition(1, -10))
+			d.commitRewind("", target)
+		})
+		require.False(t, d.retryRequest(credit).Result.Replayed)
+		require.Empty(t, d.applyExports())
+		d.requireBalances(100, 100, 100)
+		isCreditReplayed, debitResult := d.retryRequest(credit).Result.Replayed, d.retryRequest(debit).Result
+		knownissue.ExpectFailure(t, func(t assert.TestingT) {
+			assert.False(t, isCreditReplayed && debitResult.Status == command.StatusApplied && !debitResult.Replayed)
+		})
+	})
+}

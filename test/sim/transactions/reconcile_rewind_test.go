@@ -40,7 +40,7 @@ func (d *disaster) createRevertTarget() revertTarget {
 	return revertTarget{d.CreateSnapshot(time.Minute).Epoch, d.readAllValues()}
 }
 
-// commitRewind returns the balances with prefix to target, as `revert` does. With a zero epoch it is a restore without request IDs.
+// commitRewind returns the balances with prefix to target, as `revert` does in sync. With a zero epoch it is a restore without request IDs.
 func (d *disaster) commitRewind(prefix string, target revertTarget) {
 	d.waitForRewind(d.decideRewind(prefix, target, d.getAccount))
 }
