@@ -45,24 +45,24 @@ func TestRevertInSyncKeepsVersionOfUnchangedKey(t *testing.T) {
 	assert.Equal(t, 1, runChild(t, 1, "-script=revert-of-unchanged-key-in-sync").Counts["kept version"])
 }
 
-// cancelledCounter is a key outside the model, in the shard of account.
-type cancelledCounter struct {
+// canceledCounter is a key outside the model, in the shard of account.
+type canceledCounter struct {
 	*scenario
 	account *account
 	key     string
 }
 
-func (s *scenario) newCancelledCounter() cancelledCounter {
+func (s *scenario) newCanceledCounter() canceledCounter {
 	a := s.accounts[len(s.accounts)-1]
-	return cancelledCounter{s, a, a.prefix + "cancelled"}
+	return canceledCounter{s, a, a.prefix + "canceled"}
 }
 
-func (c cancelledCounter) makeAddition(amount int64) command.Command {
+func (c canceledCounter) makeAddition(amount int64) command.Command {
 	addition := &command.Addition{Amount: amount, Min: math.MinInt64, Max: math.MaxInt64}
 	return command.Command{RequestID: fmt.Append(nil, "addition", amount), Writes: []command.Write{{Key: []byte(c.key), Add: addition}}}
 }
 
-func (c cancelledCounter) sendCommand(update command.Command) (result command.Result) {
+func (c canceledCounter) sendCommand(update command.Command) (result command.Result) {
 	handleResponse := func(response *command.Response) { result = response.Result }
 	c.startCall(c.account, &call{request: command.Request{Command: command.AppendCommand(nil, &update)}, handleResponse: handleResponse})
 	c.waitForCalls()
@@ -70,7 +70,7 @@ func (c cancelledCounter) sendCommand(update command.Command) (result command.Re
 }
 
 // readItem returns the zero value if the key is absent.
-func (c cancelledCounter) readItem() (item command.Item) {
+func (c canceledCounter) readItem() (item command.Item) {
 	c.startCall(c.account, &call{request: command.Request{Query: command.Query{Kind: command.QueryGet, Key: []byte(c.key)}}, handleResponse: func(response *command.Response) {
 		if len(response.Page.Items) > 0 {
 			item = response.Page.Items[0]
@@ -81,7 +81,7 @@ func (c cancelledCounter) readItem() (item command.Item) {
 }
 
 // makeRevertArguments returns the command that reverts the key to the current time.
-func (c cancelledCounter) makeRevertArguments() []string {
+func (c canceledCounter) makeRevertArguments() []string {
 	c.RunFor(5 * time.Second)
 	arguments := []string{"revert", "--confirm", sim.ClusterName, "--all-keys", "--as-of=" + formatTime(c.GetTime())}
 	c.RunFor(5 * time.Second)
@@ -91,7 +91,7 @@ func (c cancelledCounter) makeRevertArguments() []string {
 // retryBeforeRevertOfUnchangedKey drops the revert of both writes. The promoted site executes the retry of one before the apply.
 func (s *scenario) retryBeforeRevertOfUnchangedKey(options cancellation) {
 	requireCommand := func(arguments ...string) { s.requireSuccess(s.runCommand(arguments...), nil) }
-	counter, firstValue := s.newCancelledCounter(), ""
+	counter, firstValue := s.newCanceledCounter(), ""
 	credit, debit := counter.makeAddition(100), counter.makeAddition(-100)
 	if options.isDelete {
 		debit.Writes = []command.Write{{Key: []byte(counter.key), Delete: true}}
@@ -140,7 +140,7 @@ func (s *scenario) retryBeforeRevertOfUnchangedKey(options cancellation) {
 }
 
 func (s *scenario) revertUnchangedKeyInSync() {
-	counter := s.newCancelledCounter()
+	counter := s.newCanceledCounter()
 	s.requireSuccess(s.runCommand("put", counter.key, "0"), nil)
 	revert := counter.makeRevertArguments()
 	counter.sendCommand(counter.makeAddition(100))
