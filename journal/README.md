@@ -171,6 +171,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Runs of the fault scenarios](runs/fault-scenario-runs.md)
 - [A fifth review of changed checks and code](runs/fifth-review.md)
 - [The final check of cluster version 5](runs/final-check.md)
+- [The final check of cluster version 6](runs/final-check-version-6.md)
 - [Runs of the independent check](runs/independent-check-runs.md)
 - [The national run](runs/national.md)
 - [Following the manual as an operator](runs/operator-review.md)
