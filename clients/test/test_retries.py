@@ -5,6 +5,7 @@ import http.client
 import itertools
 import json
 import os
+import pickle
 import subprocess
 import threading
 import time
@@ -121,6 +122,25 @@ class RetryTest(unittest.TestCase):
                 self.assertRaises(OutcomeUnknownError, client.commit, transaction)
             with mock.patch("os.getpid", return_value=0):  # As after a fork.
                 self.assertRaises(OutcomeUnknownError, client.commit, inherited)
+            server.shutdown()
+
+    def test_shallow_copy_has_its_own_recovery_token(self):
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, Client([f"http://127.0.0.1:{server.server_port}"]) as client:
+            server.requests, server.responses = [], ["412 condition_failed not-applied 7"] + ["412 recovery_token_changed not-applied 8"] * 2
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            original = Transaction().add(b"\x01", 1)
+            for transaction in original, copy.copy(original), original:
+                self.assertRaises(TwinkvError, client.commit, transaction)
+            server.shutdown()
+            self.assertEqual([7, 7, 7], [request["if_recovery_token"] for request in server.requests])
+
+    def test_pickle_of_earlier_release_can_be_committed(self):
+        with ThreadingHTTPServer(("127.0.0.1", 0), ScriptedHandler) as server, Client([f"http://127.0.0.1:{server.server_port}"]) as client:
+            server.requests, server.responses = [], ["412 condition_failed not-applied 7 relies_on_token"]
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            transaction = Transaction().add(b"\x01", 1)
+            del transaction._has_generated_id, transaction._initial_marker
+            self.assertRaises(OutcomeUnknownError, client.commit, pickle.loads(pickle.dumps(transaction)))
             server.shutdown()
 
     def test_parent_shares_request_id_with_forked_process(self):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import contextlib
+import copy
 import http.client
 import json
 import mmap
@@ -215,6 +216,7 @@ class Transaction:
         }
         self._has_generated_id, self._requires_token = not request_id, if_recovery_token != 0
         self._has_unknown_attempt = self._had_unknown_attempt = False
+        self._awaits_final_rejection = False  # A commit has returned call_not_applied, so the next one waits for a final answer.
         # The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended.
         self._window_start = self._window_start_time = 0.0
         self._cluster_id = ""  # The cluster that has issued the recovery token.
@@ -227,6 +229,10 @@ class Transaction:
         self._report_inherited_use()
         self._owner_process_id = None  # A copy sends the same request ID.
         return vars(self)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Gives a shallow copy its own recovery token, and a pickle of an earlier release the attributes that it lacks."""
+        vars(self).update(vars(Transaction(state["request_id"])) | state, _document=copy.deepcopy(state["_document"]))
 
     def _report_inherited_use(self) -> None:
         if self._owner_process_id not in (None, os.getpid()):
@@ -292,9 +298,10 @@ class Transaction:
 
     def _record_failure(self, cluster_id: str, details: dict[str, Any]) -> bool:
         """Returns True for a rejection that a further attempt must confirm or can overcome."""
-        if details.get("relies_on_token") and not (self._has_generated_id or self._requires_token):
+        if details.get("relies_on_token") and details["code"] != "recovery_token_changed" and not (self._has_generated_id or self._requires_token):
             # This client has added the token, which an earlier call of another interface may have lacked.
             details.update(outcome="outcome-unknown", call_not_applied=True)
+            self._had_unknown_attempt &= self._awaits_final_rejection  # Each attempt of this object had a token, so the rejection covers it.
         is_rejection, is_unknown = details["code"] in _REJECTION_CODES, details["outcome"] != "not-applied"
         if details["code"] == "recovery_token_changed" and self._had_unknown_attempt and cluster_id not in ("", self._window_cluster_id):
             return False  # A server of an earlier release has had an attempt, and may have belonged to another cluster.
@@ -302,6 +309,7 @@ class Transaction:
         # No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
         is_decided = not is_unknown or (bool(details.get("call_not_applied")) and not self._had_unknown_attempt)
         is_unknown = not is_decided or (is_unknown and not owns_request_id)
+        self._awaits_final_rejection |= is_decided and is_unknown
         # Only a final rejection also covers the earlier attempts.
         self._has_unknown_attempt = is_unknown or (self._had_unknown_attempt and not is_rejection)
         if details["code"] == "recovery_token_changed" and not self._requires_token and (owns_request_id or not is_unknown):

@@ -18,6 +18,8 @@ public final class Transaction implements Operation {
   boolean requiresToken;
   boolean hasUnknownAttempt;
   boolean hadUnknownAttempt;
+  /** A commit has returned call_not_applied, so the next one waits for a final answer. */
+  private boolean awaitsFinalRejection;
   /** Only this object can have sent a generated request ID. */
   private boolean hasGeneratedId;
   /** The cluster that has issued recoveryToken. */
@@ -152,12 +154,13 @@ public final class Transaction implements Operation {
 
   /** Returns true for a rejection that a further attempt must confirm or can overcome. */
   boolean recordFailure(String responseClusterId, JsonObject details) {
-    if (getFlag(details, "relies_on_token") && !hasGeneratedId && !requiresToken) {
+    String code = details.get("code").getAsString();
+    if (getFlag(details, "relies_on_token") && !code.equals("recovery_token_changed") && !hasGeneratedId && !requiresToken) {
       // This client has added the token, which an earlier call of another interface may have lacked.
       details.addProperty("outcome", "outcome-unknown");
       details.addProperty("call_not_applied", true);
+      hadUnknownAttempt &= awaitsFinalRejection; // Each attempt of this object had a token, so the rejection covers it.
     }
-    String code = details.get("code").getAsString();
     boolean isRejection = REJECTION_CODES.contains(code);
     boolean isUnknown = !details.get("outcome").getAsString().equals("not-applied");
     if (code.equals("recovery_token_changed") && hadUnknownAttempt && !responseClusterId.isEmpty() && !responseClusterId.equals(windowClusterId)) {
@@ -166,6 +169,7 @@ public final class Transaction implements Operation {
     // No attempt of this object can be applied. With a request ID from the caller, an earlier call of another one can.
     boolean isDecided = !isUnknown || getFlag(details, "call_not_applied") && !hadUnknownAttempt;
     isUnknown = !isDecided || isUnknown && !hasGeneratedId;
+    awaitsFinalRejection |= isDecided && isUnknown;
     // Only a final rejection also covers the earlier attempts.
     hasUnknownAttempt = isUnknown || hadUnknownAttempt && !isRejection;
     if (code.equals("recovery_token_changed") && !requiresToken && (hasGeneratedId || !isUnknown)) {
