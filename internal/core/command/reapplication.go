@@ -203,6 +203,9 @@ type Reapplication struct {
 	// FollowsRefusedRewind is set if an earlier restore or revert of the export has not returned. That may have removed an
 	// execution of the same request, even without a write to its keys.
 	FollowsRefusedRewind bool
+	// EmptyPartShards belongs to a listed multi-tag transaction that a resolution had executed without any write in those shards.
+	// A retry needs their receipts, so the next resolution has a part in each. It exists from version.V6 on.
+	EmptyPartShards []base.ShardID
 	// FirstWriteIndex is the number of writes in the earlier parts of a dry run of a large transaction.
 	FirstWriteIndex int
 	Writes          []ExportedWrite
@@ -301,11 +304,20 @@ func AppendReapplication(buffer []byte, r *Reapplication) []byte {
 			flags |= 1 << bit
 		}
 	}
+	if len(r.EmptyPartShards) > 0 {
+		flags |= 1 << len(r.listFlags())
+	}
 	format := byte(reapplicationFormat)
 	if r.IsVersion5 {
 		format = version5ReapplicationFormat
 	}
 	buffer = codec.AppendUvarint(append(buffer, format, byte(r.Action)), flags)
+	if len(r.EmptyPartShards) > 0 {
+		buffer = codec.AppendUvarint(buffer, len(r.EmptyPartShards))
+		for _, shard := range r.EmptyPartShards {
+			buffer = codec.AppendUvarint(buffer, shard)
+		}
+	}
 	buffer = codec.AppendUvarint(append(buffer, byte(r.WithheldStatus)), r.Generation)
 	if buffer = codec.AppendUvarint(buffer, r.OriginalGeneration); r.IsResolution() || r.IsDroppedDiscard() {
 		buffer = codec.AppendBool(r.Resolution.AppendTo(buffer), r.OverridesRejection)
@@ -344,9 +356,14 @@ func readReapplication(reader *codec.Reader, format uint8) *Reapplication {
 		return readLegacyReapplication(reader, format)
 	}
 	r := &Reapplication{Action: ReapplyAction(reader.ReadBounded(uint64(ReapplyMarkReplacements))), IsVersion5: format == version5ReapplicationFormat}
-	flags := reader.ReadBounded(1<<len(r.listFlags()) - 1)
+	flags := reader.ReadBounded(2<<len(r.listFlags()) - 1)
 	for bit, flag := range r.listFlags() {
 		*flag = flags&(1<<bit) != 0
+	}
+	if flags>>len(r.listFlags()) != 0 {
+		for range reader.ReadBounded(uint64(reader.GetRemaining())) {
+			r.EmptyPartShards = append(r.EmptyPartShards, base.ShardID(reader.ReadBounded(math.MaxUint32)))
+		}
 	}
 	r.WithheldStatus, r.Generation = Status(reader.ReadUint8()), base.Generation(reader.ReadBounded(math.MaxUint32))
 	if r.OriginalGeneration = base.Generation(reader.ReadBounded(math.MaxUint32)); r.IsResolution() || r.IsDroppedDiscard() {

@@ -216,8 +216,10 @@ func (d *keyDifference) visitTransactions(visit func(*Write) error) error {
 		if len(piece.Writes) > 0 {
 			write.ExportedWrite = piece.Writes[0]
 			write.IsUpdate = write.IsUpdate || piece.IsMerged && !write.Delete // The conditions are unknown.
-		} else {
+		} else if len(piece.Requests) > 0 {
 			write = makeRequestWrite(new(d.image.CompleteRewindEnd(piece.Requests[0])), write)
+		} else {
+			write.Version = piece.Version
 		}
 		if err := visit(&write); err != nil {
 			return err

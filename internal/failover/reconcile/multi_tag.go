@@ -78,7 +78,7 @@ func (m *multiTagTransaction) findWithheldReason() (reason Reason) {
 // makePartCommand returns the command with action for the part at index.
 func (m *multiTagTransaction) makePartCommand(index int, action command.ReapplyAction) command.Reapplication {
 	part := m.parts[index].Reapplication
-	part.Action, part.Version, part.After, part.Previous, part.WithheldStatus = action, part.Writes[0].Version, 0, 0, 0
+	part.Action, part.Version, part.After, part.Previous, part.WithheldStatus = action, m.parts[index].getWriteVersion(), 0, 0, 0
 	part.SetID(m.parts[0].GetID())
 	if requests := m.parts[0].Requests; len(requests) > 0 { // An export of version.V5 has the fingerprint only at the home.
 		part.Part.Fingerprint, part.ReceiptEpochs = requests[0].Fingerprint, requests[0].PastEpochs
@@ -182,6 +182,9 @@ func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writ
 		}
 		if listing.Version = max(listing.Version, part.Version); m.needsListing(index) {
 			listing.Writes, listing.Requests = append(listing.Writes, part.Writes...), append(listing.Requests, part.Requests...)
+		}
+		if len(part.Writes) == 0 && !part.Part.IsHome() {
+			listing.EmptyPartShards = append(listing.EmptyPartShards, part.Shard)
 		}
 	}
 	return listing

@@ -103,7 +103,11 @@ func (r openReplica) readCommits(firstIndex base.LogIndex, epoch base.Epoch) (pa
 // listPartWrites returns the lines of part, with the other fields of template.
 func listPartWrites(part *command.Reapplication, template Write) (writes []Write) {
 	template.Rules = part.ReapplicationRules
-	for index, write := range part.Writes {
+	partWrites := part.Writes
+	if len(partWrites) == 0 { // The transaction would otherwise lack a part.
+		partWrites = []command.ExportedWrite{{Version: part.Version}}
+	}
+	for index, write := range partWrites {
 		next := template
 		if next.ExportedWrite = write; index == 0 && len(part.Requests) > 0 {
 			next.RequestID, next.Fingerprint, next.PastEpochs = part.Requests[0].RequestID, part.Requests[0].Fingerprint, part.Requests[0].PastEpochs

@@ -209,9 +209,13 @@ func (r *resolver) queueMultiTag(item *WorkItem, listed, t *Transaction, handle 
 			shards = append(shards, shard)
 		}
 	}
+	if !t.IsRepair {
+		shards = append(shards, listed.EmptyPartShards...)
+	}
 	parts := make([]command.ReappliedPart, len(shards))
 	for index, shard := range shards {
 		header := t.Reapplication
+		header.EmptyPartShards = nil
 		if header.Epoch = item.Epoch; len(t.Requests) > 0 {
 			header.ReceiptEpochs = t.Requests[0].PastEpochs
 		}

@@ -171,9 +171,17 @@ func (t *Transaction) isCommutative(write *command.ExportedWrite) bool {
 	return write.IsCommutative && t.IsCommand
 }
 
+// getWriteVersion returns the version that a part had in its shard. That of a resolution has no key if it omitted all its writes.
+func (t *Transaction) getWriteVersion() base.Version {
+	if len(t.Writes) == 0 {
+		return t.Version
+	}
+	return t.Writes[0].Version
+}
+
 // getVoteVersion returns the position of the prepare of a part. An export can shift the positions of a shard; see computePosition.
 func (t *Transaction) getVoteVersion() base.Version {
-	return min(t.Part.VoteVersion+t.Version-t.Writes[0].Version, t.Version)
+	return min(t.Part.VoteVersion+t.Version-t.getWriteVersion(), t.Version)
 }
 
 // makeHeader returns t without its contents.

@@ -69,8 +69,8 @@ func (r *reader) parseLines() (*reconcile.Transaction, error) {
 			transaction.ReplaceContents(r.iteratePieces(offset, r.size-offset))
 		}
 		if missingCount == 0 && !next.Continued {
-			if transaction.Part.IsSet() && (len(transaction.Writes) == 0 || len(transaction.Writes) > command.MaxExportedWriteCount || len(transaction.Requests) > 1) {
-				return nil, fmt.Errorf("transaction=%d of shard=%d is a part, expected 1 to %d keys and at most one request ID",
+			if transaction.Part.IsSet() && (len(transaction.Writes) > command.MaxExportedWriteCount || len(transaction.Requests) > 1) {
+				return nil, fmt.Errorf("transaction=%d of shard=%d is a part, expected at most %d keys and one request ID",
 					transaction.Version, transaction.Shard, command.MaxExportedWriteCount)
 			}
 			return transaction, nil

@@ -34,8 +34,8 @@ func (s *Image) NeedsOrderAfter(start raft.ImageMeta) (bool, error) {
 }
 
 // IterateTransactionsAfter yields, from the history, what the entries after start have changed. Each element has one write,
-// condition or request ID, and consecutive ones with the same Version are one transaction. That is exact if it was recorded or has
-// IsCommand, and otherwise has IsMerged. The sequence stops after an error.
+// condition or request ID, or is a part without any. Consecutive ones with the same Version are one transaction. That is exact if
+// it was recorded or has IsCommand, and otherwise has IsMerged. The sequence stops after an error.
 func (s *Image) IterateTransactionsAfter(start raft.ImageMeta) iter.Seq2[*command.Reapplication, error] {
 	return func(yield func(*command.Reapplication, error) bool) {
 		if err := s.visitTransactionsAfter(start, func(piece *command.Reapplication) bool { return yield(piece, nil) }); err != nil {
@@ -61,9 +61,11 @@ func (s *Image) visitTransactionsAfter(start raft.ImageMeta, visit func(*command
 			var version base.Version
 			if item.request != nil {
 				piece.Requests, version = []command.RequestRecord{*item.request}, item.request.Result.Version
-			} else if write, _, err := units.exportWrite(item, true); err != nil {
-				return err
-			} else {
+			} else if !item.isEmptyPart() {
+				write, _, err := units.exportWrite(item, true)
+				if err != nil {
+					return err
+				}
 				piece.Writes, version = []command.ExportedWrite{write}, write.Version
 			}
 			if piece.IsMerged = piece.IsMerged || !isRecorded && !piece.IsCommand; (isRecorded || IsWrittenAfter(start, version, item.epoch)) && !visit(&piece) {

@@ -314,6 +314,9 @@ func (s *segment) listItems(findWriters func(key []byte) (isEarlier, isLater boo
 		for index := range t.Requests {
 			items = append(items, removalItem{unit: t.Version, transaction: t, request: &t.Requests[index]})
 		}
+		if len(items) == 0 && t.Part.IsSet() {
+			items = append(items, removalItem{unit: t.Version, transaction: t})
+		}
 		return items
 	}
 	items = s.builder.listItems(s.requests)

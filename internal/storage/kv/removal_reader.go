@@ -190,6 +190,10 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	}
 	piece := &page.Pieces[last]
 	r.hasLastUnit = r.hasLastUnit || piece.Version == r.lastVersion && !piece.Part.IsSet()
+	if item.isEmptyPart() {
+		page.Size += RemovalItemSize
+		return nil
+	}
 	if item.request != nil {
 		piece.Requests, page.Size = append(piece.Requests, *item.request), page.Size+RemovalItemSize+item.request.GetSize()
 		return nil

@@ -71,6 +71,9 @@ func listUndoneItems(image *Image, target base.Epoch, lastVersion base.Version) 
 		for index := range part.Writes {
 			items = append(items, removalItem{unit: lastVersion, epoch: intent.Epoch, transaction: part, write: &part.Writes[index]})
 		}
+		if len(part.Writes) == 0 {
+			items = append(items, removalItem{unit: lastVersion, epoch: intent.Epoch, transaction: part})
+		}
 	}
 	return items, nil
 }

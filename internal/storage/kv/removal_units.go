@@ -32,9 +32,14 @@ type removalItem struct {
 	isMerged bool
 	// singleWrite is zero unless the unit is one command of that kind.
 	singleWrite singleWriteKind
-	// transaction is nil unless the history records the unit. write or request then points into it, and key is nil.
+	// transaction is nil unless the history records the unit. write or request then points into it, unless it has neither, and key is nil.
 	transaction *command.Reapplication
 	write       *command.ExportedWrite
+}
+
+// isEmptyPart reports whether i stands for a part of a multi-tag transaction that has no key and no request ID.
+func (i *removalItem) isEmptyPart() bool {
+	return i.transaction != nil && i.write == nil && i.request == nil
 }
 
 // makePiece returns the unit of i without its contents.

@@ -178,7 +178,7 @@ func (t *Transaction) needsWorkItem() bool {
 // storeWorkPart adds part to the work list. The last part opens the item, or replaces an open one.
 func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
 	id := t.header.GetID()
-	stored := command.Reapplication{Version: t.header.Version, Writes: part.Writes, Requests: part.Requests}
+	stored := command.Reapplication{Version: t.header.Version, Writes: part.Writes, Requests: part.Requests, EmptyPartShards: part.EmptyPartShards}
 	stored.Generation, stored.IsCommand = t.header.Generation, t.header.IsCommand
 	t.shard.StoreWorkRecord(MakePartKey(id, t.PartIndex), command.AppendStoredReapplication(nil, &stored))
 	if !isLast {

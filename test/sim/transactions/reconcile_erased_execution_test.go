@@ -19,9 +19,14 @@ import (
 // dropInSecondPromotion follows rejoinOldSite. It applies the exports of that promotion, and keeps those of the first in d.
 // The elements of beforeApply follow the promotion.
 func (d *disaster) dropInSecondPromotion(commitTransactions func(), beforeApply ...func()) {
+	d.loseInSecondPromotion(dropTransactions, commitTransactions, beforeApply...)
+}
+
+// loseInSecondPromotion is dropInSecondPromotion for any transactionLoss.
+func (d *disaster) loseInSecondPromotion(loseTransactions transactionLoss, commitTransactions func(), beforeApply ...func()) {
 	removed, dropped := d.removed, d.dropped
 	d.RunFor(3 * time.Second)
-	dropTransactions(d, promotion.PromoteOptions{}, commitTransactions)
+	loseTransactions(d, promotion.PromoteOptions{}, commitTransactions)
 	runOperatorSteps(beforeApply)
 	d.applyExports()
 	d.removed, d.dropped, d.exports.IsLastPromotionSettled = removed, dropped, true
