@@ -231,6 +231,9 @@ type ReapplicationRules struct {
 	Rank int
 	// IsCommand is set if the transaction is exactly one command of a client.
 	IsCommand bool
+	// WasResolution is set, in the history and in the export of a consistent promotion, if Generation executed the transaction as a
+	// resolution under version.V6. No undo reopens the WorkItem that this has closed.
+	WasResolution bool
 	// IsRejection is set if the transaction has no write, and Generation may have rejected its request. See also IsDroppedDiscard.
 	IsRejection bool
 	// IsUnconditional is set if the client's command had no condition and no addition. Its writes then depend on no
@@ -273,6 +276,12 @@ func (r *Reapplication) IsResolution() bool {
 	return r.Action == ReapplyForce || r.Action == ReapplyDiscard
 }
 
+// SetOrigin makes r describe the execution of header, which is from an export or the work list.
+func (r *ReapplicationRules) SetOrigin(header *Reapplication) {
+	r.SetID(header.GetID())
+	r.WasResolution = header.IsResolution() && !header.IsVersion5 && header.Legacy == nil
+}
+
 // IsDecision reports whether r can advance the position of its Generation.
 func (r *Reapplication) IsDecision() bool {
 	return r.Action == ReapplyTransaction && !r.IsDryRun && r.WithheldStatus == 0 && (!r.IsMultiTag() || r.IsRejection)
@@ -289,10 +298,10 @@ func (r *Reapplication) listVersions() [9]*base.Version {
 	}
 }
 
-func (r *Reapplication) listFlags() [12]*bool {
+func (r *Reapplication) listFlags() [13]*bool {
 	return [...]*bool{
 		&r.IsDryRun, &r.IsTentative, &r.IsUnconditional, &r.IsMerged, &r.IsRefused, &r.NeedsUnchangedShard, &r.IsCommand, &r.IsRejection, &r.LacksRejections,
-		&r.IsRepair, &r.FollowsDiscardedRewind, &r.FollowsRefusedRewind,
+		&r.IsRepair, &r.FollowsDiscardedRewind, &r.FollowsRefusedRewind, &r.WasResolution,
 	}
 }
 

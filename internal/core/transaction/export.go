@@ -36,7 +36,7 @@ func (i *Intent) ExportUnwritten(shard base.ShardID, version base.Version) (*com
 		if err != nil {
 			return nil, err
 		}
-		exported.SetID(header.GetID())
+		exported.SetOrigin(header)
 		exported.Requests = header.Requests
 		command.SetOriginalPosition(exported.Writes, header.OriginalPosition)
 	}

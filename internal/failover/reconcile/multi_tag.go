@@ -38,6 +38,7 @@ func (m *multiTagTransaction) addPart(part *Transaction) {
 	case index < 0:
 		m.parts = append(m.parts, part)
 	case m.parts[index].withheldReason != "" || part.withheldReason == "" && (part.Part.IsWritten() || isUndone(m.parts[index])):
+		part.WasResolution = part.WasResolution || m.parts[index].WasResolution
 		m.parts[index] = part
 	}
 }
@@ -176,6 +177,7 @@ func (m *multiTagTransaction) makeListing(status command.Status, partIndex, writ
 	listing := command.Reapplication{Action: command.ReapplyListParts, WithheldStatus: status, IsRepair: m.isErasable}
 	listing.Generation, listing.IsCommand, listing.Epoch, listing.Part.PartCount = m.parts[0].Generation, true, m.getEpoch(), len(m.parts)
 	listing.SetID(m.parts[0].GetID())
+	listing.WasResolution = m.parts[0].WasResolution
 	for index, part := range m.parts {
 		if index == partIndex {
 			listing.FirstWriteIndex = len(listing.Writes) + writeIndex

@@ -8,13 +8,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/command"
 )
 
 // Each item has the rank of the run that listed it, and ranks depend on the files and the counters of that run. So they only
 // approximate the order of a resolution. The positions of the writes decide it for each key. A transaction that a second promotion has
-// dropped again has a position in each of the two generations.
+// dropped or removed again has a position in each of the two generations.
 
 func (w *WorkItem) isMultiTag() bool { return w.ID.Sequence != 0 }
+
+// hasOrderByID reports whether compareIDs has the order in which w and other wrote a common key.
+func (w *WorkItem) hasOrderByID(other *WorkItem) bool {
+	return !w.isMultiTag() && !other.isMultiTag() && w.ID.Generation == other.ID.Generation
+}
 
 func (w *WorkItem) getRankGeneration() base.Generation {
 	return cmp.Or(w.rankGeneration, w.ID.Generation)
@@ -24,10 +30,10 @@ func compareRanks(a, b *WorkItem) int {
 	return cmp.Or(cmp.Compare(a.getRankGeneration(), b.getRankGeneration()), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Rank, b.Rank))
 }
 
-// orderAcrossShards takes items in the order of compareIDs. If one has several tags, it reads their writes, raises their ranks
-// until each follows its predecessors, and sorts them by those.
+// orderAcrossShards takes items in the order of compareIDs. If they have several tags or generations, it reads their writes,
+// raises their ranks until each follows its predecessors, and sorts them by those.
 func (l *WorkList) orderAcrossShards(items []WorkItem) ([]WorkItem, error) {
-	if len(items) < 2 || !slices.ContainsFunc(items, func(item WorkItem) bool { return item.isMultiTag() }) {
+	if len(items) < 2 || !slices.ContainsFunc(items, func(item WorkItem) bool { return !item.hasOrderByID(&items[0]) }) {
 		return items, nil
 	}
 	writes, err := l.listPositionedWrites(items)
@@ -73,8 +79,7 @@ func (l *WorkList) listPositionedWrites(items []WorkItem) (writes []positionedWr
 					next.position = write.Version
 				}
 				writes = append(writes, next)
-				if position := t.FindOriginalPosition(&write); item.ID.Generation < t.Generation && position != 0 {
-					next.generation, next.position = item.ID.Generation, position
+				if next.generation, next.position = t.findEarlierPosition(&write); next.position != 0 {
 					writes = append(writes, next)
 				}
 			}
@@ -88,6 +93,18 @@ func (l *WorkList) listPositionedWrites(items []WorkItem) (writes []positionedWr
 		return cmp.Or(compareRanks(&items[a.itemIndex], &items[b.itemIndex]), cmp.Compare(a.itemIndex, b.itemIndex))
 	})
 	return writes, err
+}
+
+// findEarlierPosition returns the position of write in the export of an earlier promotion, or zero. A removed reapplication has
+// lost its ID, and only the versions of its writes tell.
+func (t *Transaction) findEarlierPosition(write *command.ExportedWrite) (base.Generation, base.Version) {
+	if id := t.GetID(); id.Generation < t.Generation {
+		return id.Generation, t.FindOriginalPosition(write)
+	}
+	if position := cmp.Or(write.OriginalPosition, write.Version); t.Generation > 1 && position < base.Version(t.Generation-1)*base.VersionsPerGeneration {
+		return t.Generation - 1, position
+	}
+	return 0, 0
 }
 
 // itemGraph has an edge from each item to those that must follow it. Its slices are parallel.
@@ -128,7 +145,7 @@ func (g *itemGraph) addKeyEdges(writes []positionedWrite) {
 			if write.isCommutative && earlier.isCommutative {
 				break
 			}
-			if earlier.itemIndex != write.itemIndex && (g.items[earlier.itemIndex].isMultiTag() || g.items[write.itemIndex].isMultiTag()) {
+			if earlier.itemIndex != write.itemIndex && !g.items[earlier.itemIndex].hasOrderByID(&g.items[write.itemIndex]) {
 				g.addEdge(earlier.itemIndex, write.itemIndex)
 			}
 		}
@@ -171,7 +188,7 @@ func (g *itemGraph) raiseRanks() {
 // followItem raises the rank of w above that of earlier. A shard receives its own transactions in order, so those can share one.
 func (w *WorkItem) followItem(earlier *WorkItem) {
 	lowest := *earlier
-	if w.isMultiTag() || earlier.isMultiTag() {
+	if !w.hasOrderByID(earlier) {
 		lowest.Rank++
 	}
 	if compareRanks(w, &lowest) < 0 {

@@ -301,6 +301,7 @@ func (l *WorkList) makeTransaction(item *WorkItem, firstPage command.Page) (*Tra
 	}
 	t := &Transaction{Shard: item.Shard, Reapplication: *first, WriteCount: item.WriteCount, partSize: l.PartSize}
 	t.SetID(item.ID)
+	t.WasResolution = false // It would hide the closed item from a repeated command.
 	if item.PartCount == 1 {
 		return t, nil
 	}

@@ -132,6 +132,7 @@ func (t *jsonText) addRules(r *transactionRules) {
 	t.addQuotedUint(`"epoch":`, uint64(r.Epoch))
 	t.addFlag(`"command":`, r.Command)
 	t.addFlag(`"rejected":`, r.Rejected)
+	t.addFlag(`"resolved":`, r.Resolved)
 	t.addNonzeroUint(`"original_generation":`, uint64(r.OriginalGeneration))
 	t.addNonzeroUint(`"original_transaction":`, uint64(r.OriginalTransaction))
 	t.addNonzeroUint(`"original_sequence":`, r.OriginalSequence)

@@ -150,6 +150,8 @@ func (r *reader) checkLine(l *line) error {
 		return fmt.Errorf("part=%+v, expected a command with a valid epoch and no negative number", l.Part)
 	case l.OriginalSequence != 0 && l.Part.Term == 0 && !l.Rejected:
 		return errors.New("original_sequence needs part or discard")
+	case l.Resolved && (l.OriginalGeneration == 0 || l.Rejected):
+		return errors.New("resolved needs original_generation, and excludes rejected")
 	case l.LineCount < 1:
 		return fmt.Errorf("line_count=%d, expected at least 1", l.LineCount)
 	default:
@@ -167,7 +169,7 @@ func (l *line) makeTransaction() *reconcile.Transaction {
 			Generation: l.Generation, IsUnconditional: l.Unconditional, IsMerged: l.Merged, ComparedAt: l.ComparedAt,
 			FirstDiverged: l.FirstDiverged, LastDiverged: l.LastDiverged, Epoch: l.Epoch, IsCommand: l.Command, IsRejection: l.Rejected,
 			OriginalGeneration: l.OriginalGeneration, OriginalVersion: l.OriginalTransaction, LacksRejections: l.LacksRejections,
-			OriginalSequence: l.OriginalSequence, Part: l.Part.convertToExportedPart(),
+			OriginalSequence: l.OriginalSequence, Part: l.Part.convertToExportedPart(), WasResolution: l.Resolved,
 		},
 	}
 	if l.Discard != nil {

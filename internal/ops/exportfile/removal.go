@@ -68,7 +68,11 @@ func appendRemovalLines(lines []line, removed *command.Reapplication) []line {
 	for index := range lines { // A history without epochs has no conditions.
 		lines[index].ListsConditions, lines[index].Epoch = removed.Epoch != 0 || len(removed.Writes) == 0, removed.Epoch
 		lines[index].Command, lines[index].Unconditional, lines[index].Merged = removed.IsCommand, removed.IsUnconditional, removed.IsMerged
-		lines[index].Part = makePart(removed.Part)
+		lines[index].Part, lines[index].Resolved = makePart(removed.Part), removed.WasResolution
+		if removed.WasResolution {
+			lines[index].OriginalGeneration, lines[index].OriginalTransaction = removed.OriginalGeneration, removed.OriginalVersion
+			lines[index].OriginalSequence = removed.OriginalSequence
+		}
 	}
 	return lines
 }

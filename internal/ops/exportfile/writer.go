@@ -102,6 +102,7 @@ type transactionRules struct {
 	Epoch               base.Epoch      `json:"epoch,omitzero,string"`
 	Command             bool            `json:"command,omitzero"`
 	Rejected            bool            `json:"rejected,omitzero"`
+	Resolved            bool            `json:"resolved,omitzero"`
 	OriginalGeneration  base.Generation `json:"original_generation,omitzero"`
 	OriginalTransaction base.Version    `json:"original_transaction,omitzero"`
 	OriginalSequence    uint64          `json:"original_sequence,omitzero"`

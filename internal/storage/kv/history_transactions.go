@@ -175,7 +175,7 @@ func (b *Batch) describeReapplication(installed *command.Reapplication, installa
 		}
 	}
 	transaction := &command.Reapplication{Version: version, Writes: slices.Clone(installed.Writes), Requests: installed.Requests}
-	transaction.SetID(header.GetID())
+	transaction.SetOrigin(header)
 	transaction.IsCommand, transaction.IsUnconditional = header.IsCommand, header.IsUnconditional
 	return transaction
 }

@@ -69,7 +69,7 @@ type RemovalReader struct {
 
 // RemovalPage is a consecutive part of a removal.
 type RemovalPage struct {
-	// Pieces have only Version, Writes, Requests, Epoch, IsCommand, IsUnconditional, IsMerged and Part.
+	// Pieces have only Version, Writes, Requests, Epoch, IsCommand, IsUnconditional, IsMerged, Part, and with WasResolution an ID.
 	// Consecutive ones with the same Version and Part are one unit, also across pages.
 	Pieces  []command.Reapplication
 	Size    int
@@ -183,9 +183,12 @@ func (r *RemovalReader) addItem(page *RemovalPage, item *removalItem) error {
 	last := len(page.Pieces) - 1
 	if last < 0 || page.Pieces[last].Version != item.unit || page.Pieces[last].Part != item.makePiece().Part ||
 		max(len(page.Pieces[last].Writes), len(page.Pieces[last].Requests)) == command.MaxOperationCount {
-		// The shard keeps its decision on a removed reapplication, so that returns as a transaction of its own.
+		// The shard keeps its decision on a removed reapplication, so that returns as a transaction of its own. A resolution keeps
+		// its ID, which orders it among the other conflicts of its export.
 		piece := item.makePiece()
-		piece.SetID(command.TransactionID{IsMerged: item.isMerged})
+		if piece.WasResolution = piece.WasResolution && !item.isMerged; !piece.WasResolution {
+			piece.SetID(command.TransactionID{IsMerged: item.isMerged})
+		}
 		page.Pieces, last = append(page.Pieces, piece), last+1
 	}
 	piece := &page.Pieces[last]

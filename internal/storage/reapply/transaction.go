@@ -308,7 +308,11 @@ func (t *Transaction) repeatDecision(part *command.Reapplication, isLast bool) (
 	}
 	// The keys may have such a transaction, or the work list may have it within a merged one.
 	isKnownAbsent := decided.status != command.StatusProgressLost && decided.status != command.StatusMergedConflict
-	if isKnownAbsent && canStore {
+	isListedLater, err := t.isListedAsRemovedResolution()
+	if err != nil {
+		return command.Result{}, err
+	}
+	if isKnownAbsent && canStore && !isListedLater {
 		t.Verdict = Verdict{conflict: decided}
 		t.Verdict.contents.AddPart(part)
 		t.storeWorkPart(part, true)

@@ -136,7 +136,14 @@ func DecodeWorkItem(key, value []byte) (w WorkItem, _ error) {
 	return w, reader.Finish()
 }
 
-func (t *Transaction) loadWorkItem() (WorkItem, error) { return t.loadItemByID(t.header.GetID()) }
+// loadWorkItem omits the item that t has closed before a promotion removed its writes. A new conflict replaces that item.
+func (t *Transaction) loadWorkItem() (WorkItem, error) {
+	item, err := t.loadItemByID(t.header.GetID())
+	if t.header.WasResolution && item.State == ItemApplied && item.Generation < t.header.Generation {
+		return WorkItem{}, err
+	}
+	return item, err
+}
 
 // findResolvedState takes the first decision on t. Without an item of its own, t has the state of a merged one that includes it.
 func (t *Transaction) findResolvedState(decided conflict) (ItemState, error) {
@@ -170,6 +177,23 @@ func (t *Transaction) loadItemByID(id command.TransactionID) (WorkItem, error) {
 	return item, nil
 }
 
+// isListedAsRemovedResolution reports whether a later export has listed the resolution of t. Only that listing has the position
+// of the writes among those of the later generation.
+func (t *Transaction) isListedAsRemovedResolution() (bool, error) {
+	if t.item.State != ItemOpen || t.item.Generation <= t.header.Generation {
+		return false, nil
+	}
+	stored, err := t.shard.LoadWorkRecord(MakePartKey(t.item.ID, 0))
+	if err != nil || stored == nil {
+		return false, err
+	}
+	listed, err := command.DecodeStoredReapplication(stored)
+	if err != nil {
+		return false, schema.MakeRecordError([]byte{byte(schema.KindInternal)})
+	}
+	return listed.WasResolution, nil
+}
+
 // needsWorkItem follows the validation of all parts.
 func (t *Transaction) needsWorkItem() bool {
 	return t.Verdict.isRejected() && t.Verdict.conflict.status != command.StatusDiscarded
@@ -179,7 +203,7 @@ func (t *Transaction) needsWorkItem() bool {
 func (t *Transaction) storeWorkPart(part *command.Reapplication, isLast bool) {
 	id := t.header.GetID()
 	stored := command.Reapplication{Version: t.header.Version, Writes: part.Writes, Requests: part.Requests, EmptyPartShards: part.EmptyPartShards}
-	stored.Generation, stored.IsCommand = t.header.Generation, t.header.IsCommand
+	stored.Generation, stored.IsCommand, stored.WasResolution = t.header.Generation, t.header.IsCommand, t.header.WasResolution
 	t.shard.StoreWorkRecord(MakePartKey(id, t.PartIndex), command.AppendStoredReapplication(nil, &stored))
 	if !isLast {
 		return
