@@ -50,11 +50,15 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         if self.server.is_down:
+            time.sleep(self.server.failure_delay_seconds)
             return None
         if self.is_for_other_cluster():
             return self.send_refusal(412, "cluster_changed")
+        if self.path == "/readyz":  # Any failure that takes over a second starts a probe of each endpoint.
+            self.server.probe_count += 1
+            return self.send_refusal(503 if self.server.is_secondary else 200, "not_found")
         self.server.request_count += 1
-        return self.send_refusal((503 if self.server.is_secondary else 200) if self.path == "/readyz" else 404, "not_found")
+        return self.send_refusal(404, "not_found")
 
     def do_POST(self):
         server, request = self.server, json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -68,6 +72,8 @@ class Handler(BaseHTTPRequestHandler):
         if server.is_secondary:
             time.sleep(1.1)
             return self.send_refusal(503, "unavailable")
+        if len(server.tokens) == server.disk_full_attempt:
+            return self.send_refusal(507, "disk_full")
         if request.get("require_both_sites"):
             return self.send_refusal(503, "secondary_unavailable")
         if server.next_cluster:
@@ -81,7 +87,7 @@ class Handler(BaseHTTPRequestHandler):
 
 class Server(ThreadingHTTPServer):
     is_secondary, request_count, cluster_id, recovery_token, next_cluster = False, 0, "a", 8, None
-    is_down, state_id = False, 1
+    is_down, state_id, probe_count, failure_delay_seconds, disk_full_attempt = False, 1, 0, 0, 0
 
     def handle_error(self, *_):
         """Ignores the clients that refuse the certificate."""
@@ -116,8 +122,9 @@ class SelectionTest(MockTest):
     def test_write_in_both_sites_is_repeated_at_ready_endpoints(self):
         for language in LANGUAGES:
             servers = [self.start_server(is_secondary=index == 1) for index in range(3)]
-            with self.subTest(language), start_driver(language, [server.url for server in servers], retry_timeout=3) as run_command:
-                self.assertEqual("secondary_unavailable not-applied", run_command("add-in-both-sites")[0])
+            servers[2].disk_full_attempt = 4  # That refusal ends the retries, instead of a timeout.
+            with self.subTest(language), start_driver(language, [server.url for server in servers]) as run_command:
+                self.assertEqual("disk_full not-applied", run_command("add-in-both-sites")[0])
                 self.assertEqual([True, False, True], [bool(server.tokens) for server in servers])
 
     def test_only_new_transaction_follows_another_cluster(self):
@@ -139,11 +146,11 @@ class SelectionTest(MockTest):
 
     def test_outdated_endpoint_is_skipped(self):
         """The other cluster has less than half of the endpoints, or the client's own still answers."""
-        for language, cluster_ids, verb in itertools.product(LANGUAGES, ["abaaa", "abba"], ["get", "add"]):
+        for language, cluster_ids, (verb, delay_seconds) in itertools.product(LANGUAGES, ["abaaa", "abba"], [("get", 0), ("get", 1.1), ("add", 0)]):
             servers = [self.start_server(cluster_id=cluster_id, state_id=4 if cluster_id == "a" else 9) for cluster_id in cluster_ids]
-            with self.subTest(language, cluster_ids=cluster_ids, verb=verb), start_driver(language, [server.url for server in servers]) as run_command:
+            with self.subTest(language, cluster_ids=cluster_ids, verb=verb, delay=delay_seconds), start_driver(language, [server.url for server in servers]) as run_command:
                 self.assertEqual("ok applied", run_command("add")[0])
-                servers[0].is_down = True
+                servers[0].is_down, servers[0].failure_delay_seconds = True, delay_seconds
                 self.assertEqual(["ok 4" if verb == "get" else "ok applied", "ok 4"], [run_command(verb)[0], run_command("get")[0]])
                 self.assertEqual((0, []), (servers[1].request_count, servers[1].tokens))
 
@@ -206,7 +213,7 @@ class TrustTest(MockTest):
                 for servers, expected in ([untrusted, trusted], ("ok applied", 1)), ([untrusted, untrusted], ("connection_failed not-applied", 1)):
                     with start_driver(language, [server.url for server in servers], str(self.directory)) as run_command:
                         self.assertEqual(expected, run_command("add"))
-                self.assertEqual((0, []), (untrusted.request_count, untrusted.tokens))
+                self.assertEqual((0, 0, []), (untrusted.request_count, untrusted.probe_count, untrusted.tokens))
 
     def test_load_balancer_needs_no_role(self):
         for language, name in itertools.product(LANGUAGES, ["balancer", "department"]):
@@ -241,7 +248,7 @@ class TrustTest(MockTest):
             self.write_authority_file({"root": ["intermediate"], issuer: []})
             with self.subTest(language, issuer=issuer), start_driver(language, [server.url], str(self.directory)) as run_command:
                 self.assertEqual("connection_failed not-applied", run_command("add")[0])
-                self.assertEqual((0, []), (server.request_count, server.tokens))
+                self.assertEqual((0, 0, []), (server.request_count, server.probe_count, server.tokens))
 
 
 if __name__ == "__main__":

@@ -65,6 +65,12 @@ class FirstKeyHandler(ScriptedHandler):
         return self.wfile.write(json.dumps({"code": code, "outcome": "not-applied"}).encode())
 
 
+class SlowGetHandler(ScriptedHandler):
+    def do_GET(self):
+        time.sleep(2.1)
+        self.send_document(404, {"code": "not_found", "outcome": "not-applied", "recovery_token": self.server.recovery_token})
+
+
 def commit_in_python(url, retry_timeout, required_token, commit_count, is_batch, pause_seconds, is_suspension, request_id):
     transaction, clock_name = Transaction(request_id, if_recovery_token=required_token).add(b"\x01", 1), "time" if is_suspension else "monotonic"
     with Client([url], retry_timeout=retry_timeout) as client, mock.patch("twinkv_client.time", wraps=time) as clock:
@@ -111,6 +117,23 @@ class RetryTest(unittest.TestCase):
                 server.shutdown()
                 self.assertEqual(["ok"], results)
                 self.assertEqual([7], [request["if_recovery_token"] for request in server.requests])
+
+    def test_late_first_token_fails_commit_with_shared_request_id(self):
+        """The first commit sends nothing if a promotion may have preceded its token."""
+        promoted_token, initial_token = 200_000_000, 199_999_999
+        for commit, (is_batch, request_id, token, required_token, expected) in itertools.product([commit_in_python, commit_in_java], [
+            (False, "id", promoted_token, 0, ["not-applied", "ok"]),
+            (True, "id", promoted_token, 0, ["not-applied", "ok"]),
+            (False, "", promoted_token, 0, ["ok"]),
+            (False, "id", initial_token, 0, ["ok"]),
+            (False, "id", promoted_token, promoted_token, ["ok"]),
+        ]):
+            with self.subTest(commit.__name__, is_batch=is_batch, request_id=request_id, token=token), ThreadingHTTPServer(("127.0.0.1", 0), SlowGetHandler) as server:
+                server.requests, server.responses, server.other_count, server.recovery_token = [], ["200", "200"], 0, token
+                threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+                results = list(commit(f"http://127.0.0.1:{server.server_port}", 60, required_token, len(expected), is_batch, 0, False, request_id))
+                server.shutdown()
+                self.assertEqual((expected, [token]), (results, [request["if_recovery_token"] for request in server.requests]))
 
     def test_rejection_of_copied_transaction_is_not_final(self):
         """The other object may have sent the generated request ID."""

@@ -44,6 +44,28 @@ func TestPythonClientReadsRefusalOfOversizedRequest(t *testing.T) {
 	require.Equal(t, "limit_exceeded", commitValues("64")) // The body exceeds the socket buffers.
 }
 
+// A forced recovery ends while the first get of the token waits. It may have dropped the rejection of another call with the request ID.
+func TestKnownIssuePythonCommitTakesFirstTokenAfterRecovery(t *testing.T) {
+	t.Parallel()
+	const script = `
+import threading
+from http.server import ThreadingHTTPServer
+from test_retries import SlowGetHandler, commit_in_python
+with ThreadingHTTPServer(("127.0.0.1", 0), SlowGetHandler) as server:
+    server.requests, server.responses, server.recovery_token = [], ["200"], 100_000_001
+    threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+    print(*commit_in_python(f"http://127.0.0.1:{server.server_port}", 60, 0, 1, False, 0, False, "id"))
+    server.shutdown()
+`
+	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script)
+	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python:../../clients/test")
+	output, err := python.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	result := strings.TrimSpace(string(output))
+	require.Contains(t, []string{"ok", "not-applied"}, result)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "not-applied", result) })
+}
+
 // listWriteResultsInPython returns the result of a write at a server below an intermediate, first with the revocation lists of issuers,
 // a Python dictionary, and then with another list of the intermediate appended. The statement appendList prints that list to file.
 func listWriteResultsInPython(t *testing.T, issuers, appendList string) (firstResult, appendedListResult string) {

@@ -30,6 +30,9 @@ __all__ = [
 # The cluster deduplicates the calls that are sent within 10 minutes.
 _DEDUPLICATION_WINDOW_SECONDS = 600
 _MAX_RETRY_TIMEOUT_SECONDS = 540
+# A promotion during a longer wait for the first token may have dropped the final rejection of another call with the request ID.
+_MAX_TOKEN_DELAY_SECONDS = 2
+_MIN_TOKEN_AFTER_PROMOTION = 200_000_000
 _MAX_CONNECTION_COUNT = 64
 _MAX_DOCUMENT_SIZE = 8 << 20
 _REJECTION_CODES = {"condition_failed", "out_of_bounds", "overflow", "not_integer", "recovery_token_changed"}
@@ -503,7 +506,13 @@ class Client:
         if not self._cluster_token[1]:  # Any get returns it, and the certificate covers this key.
             self._read_key(route, _decode_field("key", transaction._document["writes"][0]), {})
         cluster_id, recovery_token = self._cluster_token
+        is_first_token = not transaction._document["if_recovery_token"]
         transaction._bind_to_cluster(cluster_id, recovery_token)
+        is_late = time.monotonic() - (route.deadline - self._retry_timeout) > _MAX_TOKEN_DELAY_SECONDS
+        if is_first_token and is_late and recovery_token >= _MIN_TOKEN_AFTER_PROMOTION and not transaction._owns_request_id():
+            message = (f"recovery_token={recovery_token} arrived over {_MAX_TOKEN_DELAY_SECONDS} s after the start of the commit, so it may follow a promotion; "
+                       f"commit again, unless another call with request_id={transaction.request_id!r} was rejected")
+            raise _FailedAttempt({"code": "recovery_token_changed", "outcome": "not-applied", "message": message, "recovery_token": recovery_token}, False)
 
     def _assign_batch_tokens(self, route: Route, pending: dict[int, Transaction | bytes | str], results: list[BatchResult]) -> None:
         """Finishes each transaction whose key is refused or whose window has ended. A retry takes the keys in a random order, because a shard may be unavailable."""

@@ -78,6 +78,9 @@ public final class Client {
 
   // The cluster deduplicates the calls that are sent within 10 minutes.
   private static final Duration MAX_RETRY_TIMEOUT = Duration.ofMinutes(9);
+  // A promotion during a longer wait for the first token may have dropped the final rejection of another call with the request ID.
+  private static final Duration MAX_TOKEN_DELAY = Duration.ofSeconds(2);
+  private static final long MIN_TOKEN_AFTER_PROMOTION = 200_000_000;
   private static final int MAX_CONNECTION_COUNT = 64;
   private static final int MAX_DOCUMENT_SIZE = 8 << 20;
   private static final long FEED_RECONNECT_DELAY_MILLIS = 100;
@@ -311,9 +314,18 @@ public final class Client {
       readKey(route, transaction.writtenKey, ReadOptions.DEFAULT);
     }
     ClusterTracker.Cluster current = tracker.getCluster();
+    boolean isFirstToken = transaction.recoveryToken == 0;
     if (!transaction.bindToCluster(current.id(), current.recoveryToken())) {
       throw makeRefusal("cluster_changed", "request_id=" + transaction.document.get("request_id") + " was sent to cluster_id=" + transaction.clusterId
           + ", and the endpoints now serve cluster_id=" + current.id(), false);
+    }
+    boolean isLate = System.nanoTime() - route.startNanos > MAX_TOKEN_DELAY.toNanos();
+    if (isFirstToken && isLate && current.recoveryToken() >= MIN_TOKEN_AFTER_PROMOTION && !transaction.hasGeneratedId) {
+      FailedAttempt refusal = makeRefusal("recovery_token_changed", "recovery_token=" + current.recoveryToken() + " arrived over " + MAX_TOKEN_DELAY.toSeconds()
+          + " s after the start of the commit, so it may follow a promotion; commit again, unless another call with request_id="
+          + transaction.document.get("request_id") + " was rejected", false);
+      refusal.details.addProperty("recovery_token", current.recoveryToken());
+      throw refusal;
     }
   }
 

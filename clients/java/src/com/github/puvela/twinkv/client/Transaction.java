@@ -21,7 +21,7 @@ public final class Transaction implements Operation {
   /** A commit has returned call_not_applied, so the next one waits for a final answer. */
   private boolean awaitsFinalRejection;
   /** Only this object can have sent a generated request ID. */
-  private boolean hasGeneratedId;
+  boolean hasGeneratedId;
   /** The cluster that has issued recoveryToken. */
   String clusterId = "";
   /** The start of the first attempt that may have been applied, on both clocks: the monotonic one stops while the machine is suspended. */
