@@ -1,11 +1,18 @@
 package server_test
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/status"
 
@@ -15,6 +22,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/topology"
 	"github.com/puvela/twinkv/internal/core/version"
 	"github.com/puvela/twinkv/internal/dev/devtest"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/net/rpc"
 	"github.com/puvela/twinkv/internal/server/servertest"
 )
@@ -128,7 +136,7 @@ func TestReusedRequestIDIsNotAppliedOutsideSync(t *testing.T) {
 func TestPythonClientAcceptsCallNotApplied(t *testing.T) {
 	t.Parallel()
 	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{MayBeRevived: true})
-	require.Contains(t, commitRejectedWriteInPython(t, cluster, "if_recovery_token=100000000"), "RejectedError")
+	require.Contains(t, commitRejectedWriteInPython(t, cluster.Nodes[0].Addresses.HTTP, "if_recovery_token=100000000"), "RejectedError")
 }
 
 // The token that the client adds says nothing about an earlier call of another interface.
@@ -148,13 +156,32 @@ func TestPythonRejectionWithoutTokenIsFinalOnlyForItsCall(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startRejectingCluster(t, test.layout, command.Response{BothSites: test.isInBothSites})
-			require.Contains(t, commitRejectedWriteInPython(t, cluster, test.arguments), test.expectedError)
+			require.Contains(t, commitRejectedWriteInPython(t, cluster.Nodes[0].Addresses.HTTP, test.arguments), test.expectedError)
 		})
 	}
 }
 
+// The proxy removes relies_on_token, which a server of version.V5 does not send. Java relies on the same flag.
+func TestKnownIssueEarlierServerMakesTokenlessRejectionFinal(t *testing.T) {
+	t.Parallel()
+	cluster := startRejectingCluster(t, topology.Layout{1, 2, 3, 4}, command.Response{})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: cluster.Nodes[0].Addresses.HTTP})
+	proxy.ModifyResponse = func(response *http.Response) error {
+		body, err := io.ReadAll(response.Body)
+		err = errors.Join(err, response.Body.Close())
+		response.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"relies_on_token":true,`), nil)))
+		response.ContentLength = -1
+		response.Header.Del("Content-Length")
+		return err
+	}
+	earlierServer := httptest.NewServer(proxy)
+	defer earlierServer.Close()
+	output := commitRejectedWriteInPython(t, earlierServer.Listener.Addr().String(), `"id"`)
+	knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, output, "OutcomeUnknownError") })
+}
+
 // commitRejectedWriteInPython returns the class and the text of the error of a Transaction with arguments.
-func commitRejectedWriteInPython(t *testing.T, cluster *servertest.Cluster, arguments string) string {
+func commitRejectedWriteInPython(t *testing.T, address, arguments string) string {
 	script := `
 import sys
 from twinkv_client import Client, Transaction, TwinkvError
@@ -164,7 +191,7 @@ try:
 except TwinkvError as error:
     print(type(error).__name__, error)
 `
-	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script, "http://"+cluster.Nodes[0].Addresses.HTTP)
+	python := exec.CommandContext(t.Context(), devtest.FindProgram(t, "python3"), "-B", "-c", script, "http://"+address)
 	python.Env = append(os.Environ(), "PYTHONPATH=../../clients/python")
 	output, err := python.CombinedOutput()
 	require.NoError(t, err, "%s", output)

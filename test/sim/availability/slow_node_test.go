@@ -2,11 +2,13 @@ package availability
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
@@ -14,6 +16,7 @@ import (
 	"github.com/puvela/twinkv/internal/core/command"
 	"github.com/puvela/twinkv/internal/core/timing"
 	"github.com/puvela/twinkv/internal/core/topology"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -222,6 +225,31 @@ func TestBusyHostChangesNoRole(t *testing.T) {
 			c.RunFor(100 * time.Millisecond)
 		}
 		require.Equal(t, term, c.FindLeader(0).GetGroup(0).GetTerm())
+	})
+}
+
+// The pauses have the distribution of TestBusyHostChangesNoRole. Their schedule is fixed, and does not depend on the simulation's seed.
+func TestKnownIssuePausesOfBusyHostMoveLeaders(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: 1, NodeCount: 4, ShardCount: 16}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.RunFor(timing.StableAfter)
+		listTerms := func() (terms []base.Term) {
+			for shard := range base.ShardID(c.Options.ShardCount) {
+				terms = append(terms, c.FindLeader(shard).GetGroup(shard).GetTerm())
+			}
+			return terms
+		}
+		initialTerms, nodes, schedule := listTerms(), c.GetNodes(), rand.New(rand.NewPCG(115, 0))
+		for range 50 {
+			if p, pause := nodes[schedule.IntN(len(nodes))], time.Duration(schedule.Int64N(int64(timing.ToleratedPause))); !p.Run.IsPaused {
+				p.Pause()
+				c.Schedule(pause, p.Resume)
+			}
+			c.RunFor(100 * time.Millisecond)
+		}
+		c.RunFor(2 * time.Second)
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, initialTerms, listTerms()) })
 	})
 }
 

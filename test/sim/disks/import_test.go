@@ -5,17 +5,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
 	"github.com/puvela/twinkv/internal/failover/shardrecovery"
+	"github.com/puvela/twinkv/internal/protocol/raft"
 	"github.com/puvela/twinkv/internal/recovery/lineage"
 	"github.com/puvela/twinkv/internal/storage/disk"
 	"github.com/puvela/twinkv/internal/storage/engine"
+	"github.com/puvela/twinkv/internal/storage/feedlog"
 	"github.com/puvela/twinkv/internal/storage/offline"
 	"github.com/puvela/twinkv/test/sim"
 	"github.com/puvela/twinkv/test/sim/simtest"
@@ -170,20 +174,38 @@ func TestInterruptedImportNeedsNoConfirmation(t *testing.T) {
 	})
 }
 
+// crashAfterImportedImage cuts the power of target between the image and the log of its import, and starts it again.
+func crashAfterImportedImage(t *testing.T, c *sim.Cluster, target *sim.Process, options shardrecovery.ImportOptions) {
+	id, index := target.GetGroup(0).GetID(), target.GetGroup(0).GetLastID().Index
+	var pollDisk func()
+	pollDisk = func() {
+		if target.GetGroup(0).GetID() == id && !cutPowerAfterImageFlush(target, id, index+1) {
+			c.Schedule(10*time.Microsecond, pollDisk)
+		}
+	}
+	pollDisk()
+	_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
+	require.ErrorContains(t, err, "not imported yet")
+	target.Start()
+}
+
 func TestRestartCompletesImportWhoseImageIsDurable(t *testing.T) {
 	runImportOverVoter(t, func(c *sim.Cluster, _, target *sim.Process, options shardrecovery.ImportOptions) {
-		id, index := target.GetGroup(0).GetID(), target.GetGroup(0).GetLastID().Index
-		var pollDisk func()
-		pollDisk = func() {
-			if target.GetGroup(0).GetID() == id && !cutPowerAfterImageFlush(target, id, index+1) {
-				c.Schedule(10*time.Microsecond, pollDisk)
-			}
-		}
-		pollDisk()
-		_, err := shardrecovery.ImportShards(c.NewCoordinator(nil), options)
-		require.ErrorContains(t, err, "not imported yet")
-		target.Start()
+		crashAfterImportedImage(t, c, target, options)
 		require.EqualValues(t, 1, target.GetGroup(0).GetLastID().Term.GetRecoveryNumber())
+	})
+}
+
+// Without the annotation, an upgraded cluster can reuse a change ID, in the schedule of TestForcedRecoveryAfterUpgradeReusesNoChangeID.
+func TestKnownIssueInterruptedImportKeepsVersion5ChangeIDs(t *testing.T) {
+	runImportOverVoter(t, func(c *sim.Cluster, _, target *sim.Process, options shardrecovery.ImportOptions) {
+		crashAfterImportedImage(t, c, target, options)
+		group := target.GetGroup(0)
+		entries := group.GetEntries(group.GetFirstIndex(), group.GetLastID().Index, 1<<20)
+		forcedIndex := slices.IndexFunc(entries, func(entry raft.Entry) bool { return entry.Term.GetRecoveryNumber() == 1 })
+		require.Equal(t, raft.EntryConfig, entries[forcedIndex].Kind)
+		annotation := string(entries[forcedIndex].DecodeAnnotation())
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, feedlog.RecoveryAnnotation, annotation) })
 	})
 }
 
