@@ -8,7 +8,7 @@
   `key_diverged`. Their resolution then omits an addition, or is followed by the repair of the later transaction.
   Repeating the later put instead would have shown the wrong value for a time, and erased what clients had added. A conflict for every write before a put or a delete would have listed each temporary key of the shard.
 - **Cost.** If a shard has diverged entries, a run reads its files once more, and sends one more entry, without values, for each transaction of that shard with a put or a delete. Other runs do no more work.
-- **Limit.** A run whose files lack the later transaction cannot know it. A later run lists that, and it stays `possibly_applied` (`TestDivergedReplacementIsListedAfterEarlierWrite`).
+- **Limit.** A run whose files lack the later transaction cannot know it. A later run lists that, and it stays `possibly_applied` (`TestDivergedReplacementIsListedAfterEarlierWrite`). The key keeps the wrong value (`TestKnownIssuePartialExportAddsToDivergedPut`).
 - **Test.** `TestEarlierWriteConflictsWithDivergedReplacement`.
 
 ## Retries after a put with a `ttl`

@@ -17,4 +17,4 @@ A rejection that they have reported as unknown no longer fixes the token, so `re
 
 **Test.** `TestPythonRejectionWithoutTokenIsFinalOnlyForItsCall`, and the cases with `relies_on_token` in clients/test/cases.json for both clients.
 
-**Cost.** As in Go, a program with its own request IDs must pass a token or read the flag. Servers of version 5 do not set it, and call every such rejection final.
+**Cost.** As in Go, a program with its own request IDs must pass a token or read the flag. Servers of version 5 do not set it, and call every such rejection final (`TestKnownIssueEarlierServerMakesTokenlessRejectionFinal`).

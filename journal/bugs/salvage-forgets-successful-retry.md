@@ -1,6 +1,6 @@
 # A salvage forgets the successful retry of a dropped transfer
 
-This bug is open. The README has its row, and `TestKnownIssueSalvageForgetsSuccessfulRetry` shows it.
+The pinned request IDs have since [fixed this bug](resolve-repeats-addition-after-salvage.md), in another way than the design below.
 
 - **Found by** seed 8028 of `TestRandomRecoveries`.
 - **Symptom.** A retry succeeded after a promotion, its request ID expired, and a key of the home shard was salvaged. `apply` listed the transfer as `possibly_rejected`, and `dr conflicts resolve --apply` executed it again.

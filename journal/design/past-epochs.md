@@ -49,5 +49,5 @@ A shard cannot tell which receipts an `apply` of version 5 has stored. So a reve
 Of the last 200 new seeds of the random test, two failed:
 
 - A removal gives a reapplied transaction an ID of its own generation, and the log keeps the original one. A resolution ordered by that generation first, and executed a transfer after the revert that had removed it. It now compares with the revert of the same shard (`TestRemovedAndDroppedConflictsKeepTheirOrder`).
-  Open: in that seed, the resolution still refuses one repeated transfer as `possibly_applied`, and no directed test shows that.
+  Open: in that seed, the resolution still refuses one repeated transfer as `possibly_applied` (`TestKnownIssueTransferAfterTwiceDroppedRevertsStaysPossiblyApplied`).
 - After a dropped resolution of three reverts had returned, the retry of an intact transfer got `partly_reverted`. A later seed with that symptom had [a job of six parts](../bugs/resolved-revert-in-six-parts-refuses-other-retries.md).
