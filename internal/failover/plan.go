@@ -193,6 +193,11 @@ func (c *Coordinator) ReadPlanOrMembership() (*failoverpb.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.ReadStoredPlanOrMembership(view)
+}
+
+// ReadStoredPlanOrMembership is ReadPlanOrMembership for a result of ProbeCluster.
+func (c *Coordinator) ReadStoredPlanOrMembership(view *ClusterView) (*failoverpb.Plan, error) {
 	if view.Generation == 1 {
 		return nil, ErrNeverPromoted
 	}

@@ -128,6 +128,9 @@ func resolveConflicts(flags *coordinatorFlags, command *cobra.Command, ids []rec
 	if err == nil {
 		items, err = list.ExtendToRewinds(items)
 	}
+	if err == nil && action == kvcommand.ReapplyForce {
+		err = flags.checkPostponedTransactions(command, coordinator, items)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; nothing is resolved", err)
 	}

@@ -36,7 +36,7 @@ var actionsByKind = []struct {
 	{reconcile.KindRetried, "The client's retry got another result. Pass --discard, unless the client relies on the first."},
 	{reconcile.KindUncertain, "Look the transaction up in the application. Pass --apply if it was acknowledged and is absent. For parts_missing, first apply all exports in one run. " +
 		"For value_unknown and possibly_applied, repeat in the application what the keys lack, and pass --discard."},
-	{reconcile.KindDependent, "Decide as for the earlier conflict of the key, in the same command or after it."},
+	{reconcile.KindDependent, "Decide as for the earlier conflict of the key, in the same command or after it. If that one is postponed, and so not listed, first export and apply again."},
 }
 
 var stateNames = map[reapply.ItemState]string{reapply.ItemOpen: "open", reapply.ItemApplied: "applied", reapply.ItemDiscarded: "discarded"}

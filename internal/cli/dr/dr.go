@@ -50,6 +50,8 @@ type coordinatorFlags struct {
 	probeTimeout time.Duration
 	// isPlanMissing is set once readPlanOrMembership has found no plan.
 	isPlanMissing bool
+	// planView is the one in which readPlanOrMembership has looked for the plan.
+	planView *failover.ClusterView
 }
 
 func addCoordinatorFlags(command *cobra.Command, globals *cmdutil.Globals) *coordinatorFlags {

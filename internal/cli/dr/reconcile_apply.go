@@ -149,7 +149,10 @@ func (f *coordinatorFlags) readPlanOrMembership(command *cobra.Command) (*failov
 	if err != nil {
 		return nil, nil, err
 	}
-	plan, err := coordinator.ReadPlanOrMembership()
+	if f.planView, err = coordinator.ProbeCluster(); err != nil {
+		return coordinator, nil, explainRecoveryError(err)
+	}
+	plan, err := coordinator.ReadStoredPlanOrMembership(f.planView)
 	f.isPlanMissing = err == nil && plan.Choices == nil
 	return coordinator, plan, explainRecoveryError(err)
 }
