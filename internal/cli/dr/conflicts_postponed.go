@@ -41,7 +41,7 @@ func (f *coordinatorFlags) checkPostponedTransactions(command *cobra.Command, co
 		missing := losses.FindPromotion(current, uint32(item.Generation+1))
 		if cause := describePostponement(plan.Report, missing); cause != "" {
 			return fmt.Errorf("ID=%s may follow a postponed transaction, which would later replace its writes, because %s. Once every shard has resumed, "+
-				"run 'twinkv dr reconcile' and 'twinkv dr reconcile apply' again, or give the postponed transactions up with 'twinkv dr accept-loss'. "+
+				"run 'twinkv dr reconcile' and 'twinkv dr reconcile apply' with all files again, or give the postponed transactions up with 'twinkv dr accept-loss'. "+
 				"Then repeat the command", item.GetID(), cause)
 		}
 	}

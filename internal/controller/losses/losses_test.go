@@ -90,6 +90,19 @@ func TestWriteCounts(t *testing.T) {
 	}
 }
 
+func TestExportAfterResumptionSupersedesLargerOne(t *testing.T) {
+	exportEarly := exportWith(func(export *twinkvv1.RecordExportRequest) { export.Complete, export.WriteCount = false, 1000 })
+	exportLate := exportWith(func(export *twinkvv1.RecordExportRequest) {
+		export.Complete, export.Revision, export.Checksum = false, 2, exportChecksum+1
+	})
+	for _, early := range [][]transition{{promoteWithLoss, exportEarly}, {promoteWithLoss, exportEarly, applyFiles(990, nil, exportChecksum)}} {
+		require.True(t, runTransitions(t, append(early, exportLate)...).ListMissingWrites()[0].HasUnappliedExport)
+		promotion := runTransitions(t, append(early, exportLate, applyFiles(0, nil, exportChecksum+1))...).ListMissingWrites()[0]
+		require.False(t, promotion.HasUnappliedExport)
+		require.Zero(t, promotion.GetConflictCount())
+	}
+}
+
 func TestSummaryNamesRecoveryThatMayHaveDroppedApply(t *testing.T) {
 	transitions := []transition{promoteWithLoss, exportAll, applyFiles(0, nil, exportChecksum)}
 	require.Equal(t, "every dropped write has been put back", runTransitions(t, transitions...).ListMissingWrites()[0].Summary)

@@ -103,11 +103,20 @@ func findBestExport(entry *lossespb.Entry) *lossespb.Export {
 	return slices.MaxFunc(entry.Exports, makeExportOrder(entry))
 }
 
+// isExportSuperseded reports whether export had gaps, and another one has followed a later revision. An export from before
+// a shard resumed has all keys of that shard, so its size says nothing about its coverage.
+func isExportSuperseded(entry *lossespb.Entry, export *lossespb.Export) bool {
+	return !export.Description.Complete && slices.ContainsFunc(entry.Exports, func(other *lossespb.Export) bool {
+		return other.Description.Revision > export.Description.Revision
+	})
+}
+
 // makeExportOrder ranks by completeness, and then by size, because older copies of all disks also seem complete.
 func makeExportOrder(entry *lossespb.Entry) func(a, b *lossespb.Export) int {
 	return func(a, b *lossespb.Export) int {
 		return cmp.Or(
 			compareFlags(isExportComplete(entry, a), isExportComplete(entry, b)),
+			compareFlags(isExportSuperseded(entry, b), isExportSuperseded(entry, a)),
 			cmp.Compare(a.Description.WriteCount, b.Description.WriteCount),
 			compareFlags(isExportUnapplied(b), isExportUnapplied(a)),
 			cmp.Compare(b.Result.GetUnlistedCount(), a.Result.GetUnlistedCount()))
