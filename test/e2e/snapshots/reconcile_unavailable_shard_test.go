@@ -96,7 +96,9 @@ func TestResolutionWaitsForPostponedTransaction(t *testing.T) {
 	require.Equal(t, cmdutil.ExitNotFound, f.TryCommand("get", key).ExitCode)
 
 	require.NoError(t, f.Cluster.StartProcesses(f.Context, missing.SecondaryVoter, missing.Learner))
-	f.WaitForStatus(func(status *twinkvv1.Status) bool { return !status.Stale && status.ServingShardCount == status.ShardCount })
+	f.WaitForStatus(func(status *twinkvv1.Status) bool {
+		return !status.Stale && status.ServingShardCount == status.ShardCount
+	})
 	f.RequireRefusal(cmdutil.ExitFailure, "postponed transaction", resolve...)
 	export := f.TryCommand("dr", "reconcile", f.getDataPath(""))
 	require.NotContains(t, export.Stderr, "these shards are unavailable")
