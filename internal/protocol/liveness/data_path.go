@@ -29,7 +29,7 @@ type Probe struct {
 	sentAt     env.Instant
 	// linkCheckAge, in a response, is the age of the responder's latest answered padded probe across the link, or zero.
 	linkCheckAge time.Duration
-	// padding is empty, or starts with the requester's getPunctualRate as a varint.
+	// padding is empty, or starts with the requester's getPunctualRate as a varint. getBacklogRate follows it unless zero.
 	padding []byte
 }
 
@@ -61,9 +61,11 @@ type dataPath struct {
 	// lateSince is the first of the consecutive ticks at which the delay exceeded timing.LateProbeAfter, or zero.
 	lateSince env.Instant
 	delivery  deliveryMeter
-	// announcedRate is the peer's getPunctualRate, from its latest request.
-	announcedRate float64
-	request       Contact
+	// peakMeanRate is the highest result of computeMeanRate for the bytes that a response has confirmed.
+	peakMeanRate float64
+	// announcedRate and announcedBacklogRate are the peer's getPunctualRate and getBacklogRate, from its latest request.
+	announcedRate, announcedBacklogRate float64
+	request                             Contact
 	// isRequestPadded is set if that request was padded, so the peer has had a late probe.
 	isRequestPadded bool
 	// linkCheck is when the latest link check was sent to the peer, and answeredPaddedAt the latest padded request with a response.
@@ -91,7 +93,7 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (prob
 	isPadded := d.lateProbe.IsLive(now, timing.DegradedAfter) &&
 		(p.Site == d.site || d.countSilentPaths(now, timing.LateProbeAfter, false) > 0)
 	if !p.isProbed() {
-		*path = dataPath{}
+		*path, p.unprobedSize = dataPath{}, sentSize
 		return Probe{}, false
 	}
 	isLinkCheck := d.isLinkCheckDue(now, p)
@@ -105,6 +107,9 @@ func (d *Detector) PrepareProbe(now env.Instant, p *Peer, sentSize uint64) (prob
 	path.delivery.observeProbe(now, sentSize)
 	if p.Site == d.site {
 		probe.padding = binary.AppendUvarint(nil, uint64(d.getPunctualRate(now)))
+		if rate := d.getBacklogRate(now); rate > 0 {
+			probe.padding = binary.AppendUvarint(probe.padding, uint64(rate))
+		}
 	}
 	if isPadded {
 		probe.padding, path.paddedSince = append(probe.padding, make([]byte, probePaddingSize)...), cmp.Or(path.paddedSince, now)
@@ -119,7 +124,9 @@ func (p *Peer) isProbed() bool { return p.IsNeighbor && p.health.Has(membership.
 
 // ReceiveProbeRequest processes a request of p.
 func (p *Peer) ReceiveProbeRequest(now env.Instant, request Probe) {
-	rate, _ := binary.Uvarint(request.padding)
+	rate, size := binary.Uvarint(request.padding)
+	backlogRate, _ := binary.Uvarint(request.padding[max(size, 0):])
+	p.dataPath.announcedBacklogRate = float64(backlogRate)
 	p.dataPath.announcedRate, p.dataPath.isRequestPadded = float64(rate), len(request.padding) >= probePaddingSize
 	p.dataPath.request.RecordMessage(now)
 }
@@ -132,6 +139,7 @@ func (p *Peer) ReceiveProbeResponse(now env.Instant, response Probe) {
 		path.pendingSince, path.paddedSince, path.roundTrip = 0, 0, now.Sub(response.sentAt)
 		path.deliveredAt = response.sentAt
 		path.delivery.observeResponse(now, response.sentAt)
+		path.peakMeanRate = max(path.peakMeanRate, p.computeMeanRate(now, path.delivery.confirmedSize))
 		if len(response.padding) >= probePaddingSize {
 			path.answeredPaddedAt = response.sentAt
 		}

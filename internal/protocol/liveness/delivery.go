@@ -71,11 +71,46 @@ func (d *Detector) isLinkRuledOut(now env.Instant, p *Peer) bool {
 	return rate > busierFactor*p.dataPath.delivery.rate+busierMargin
 }
 
-// hasNarrowPath reports whether p has a lasting backlog with isLinkRuledOut. The limits of isDataPathSlow do not apply, because
-// the leader's byte window can keep the delay below them.
+// computeMeanRate returns the bytes per second since p became reachable, if its connection has delivered all bytes up to sentSize.
+func (p *Peer) computeMeanRate(now env.Instant, sentSize uint64) float64 {
+	return float64(sentSize-min(sentSize, p.unprobedSize)) / max(now.Sub(p.reachableSince), timing.DataProbeInterval).Seconds()
+}
+
+// getBacklogRate returns the highest peakMeanRate of a connection to the other site that has had an outage within
+// outageBacklogDuration, and is punctual again. It omits rates up to busierMargin, which prove nothing.
+func (d *Detector) getBacklogRate(now env.Instant) (rate float64) {
+	for _, p := range d.peers {
+		if p.Site != d.site && p.dataPath.lateSince == 0 && p.dataPath.peakMeanRate > busierMargin && d.hasSharedOutage(now, p) {
+			rate = max(rate, p.dataPath.peakMeanRate)
+		}
+	}
+	return rate
+}
+
+// isSlowAfterOutage is the counterpart of isLinkRuledOut for the backlog of an outage, which makes all connections late at first.
+// It reports whether p has been late since the outage, no other peer of its site is late now, and a connection from any node of
+// this site has delivered its backlog slowFactor times faster. The pending probe gives an upper bound of the rate of p.
+func (d *Detector) isSlowAfterOutage(now env.Instant, p *Peer) bool {
+	if p.Site == d.site || p.dataPath.lateSince.Sub(p.reachableSince) > timing.FailoverInterval || !d.hasSharedOutage(now, p) {
+		return false
+	}
+	rate := d.getBacklogRate(now)
+	for _, other := range d.peers {
+		if other != p && other.Site == p.Site && other.dataPath.lateSince != 0 {
+			return false
+		}
+		if other.Site == d.site && other.dataPath.request.IsLive(now, timing.SuspectTimeout) {
+			rate = max(rate, other.dataPath.announcedBacklogRate)
+		}
+	}
+	return rate > slowFactor*p.computeMeanRate(now, p.dataPath.delivery.pendingSize)+busierMargin
+}
+
+// hasNarrowPath reports whether p has a lasting backlog with isLinkRuledOut or isSlowAfterOutage. The limits of isDataPathSlow
+// do not apply, because the leader's byte window can keep the delay below them.
 func (d *Detector) hasNarrowPath(now env.Instant, p *Peer) bool {
 	return now.Sub(cmp.Or(p.dataPath.lateSince, now)) >= timing.FailoverInterval+d.getExtension(p) &&
-		now.Sub(p.reachableSince) >= timing.StableAfter && d.isLinkRuledOut(now, p)
+		(now.Sub(p.reachableSince) >= timing.StableAfter && d.isLinkRuledOut(now, p) || d.isSlowAfterOutage(now, p))
 }
 
 // HasSuspectedDataPath reports whether the probes of a peer with isLinkRuledOut have become late so recently that it may yet

@@ -60,6 +60,8 @@ type Peer struct {
 	exclusiveReport Contact
 	// lateProbe is when that delay last exceeded timing.LateProbeAfter, and dataPathFault the last slowProbe that degraded the peer.
 	lateProbe, dataPathFault Contact
+	// unprobedSize is the size of all Raft messages to the peer at the last tick without isProbed.
+	unprobedSize uint64
 	// firstLateProbe is the latest lateProbe that followed none within timing.SlownessWindow.
 	firstLateProbe Contact
 	// lateDelay is the value for the next Heartbeat to the peer.
