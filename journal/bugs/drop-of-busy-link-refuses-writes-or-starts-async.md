@@ -37,7 +37,8 @@
 | All | 100 Mbit/s, 30% | 100 | 0 | 0 | 239 |
 
 **Cost.** Up to 256 MiB more memory on a leader during a backlog in sync, and one lookup in the configuration for each acknowledgment of a learner. The CPU time was not measured.
-A voter that is slow by itself within 15 s after a link outage keeps its vote until then, unless a busier connection rules out the link.
+A voter that is slow by itself within 15 s after a link outage keeps its vote until then, unless another connection rules out the link. That was [a regression](narrow-voter-keeps-votes-after-drop.md) at first.
+If the link returns far too narrow, more writes end as `timeout` with an unknown outcome, and fewer are refused. With values of 1 MB and a link that fell from 1 Gbit/s to 60 Mbit/s, a model-run test counted 11, 42 and 20 timeouts, against 0, 11 and 3 before. The totals of failed writes were similar. The suspected cause is the suspension of the byte window during a drop, which was not verified.
 
 **Open.**
 
