@@ -43,6 +43,9 @@ type Coordinator struct {
 	CallArbiter func(address string, request *arbiterpb.Request) (*arbiterpb.State, error)
 	// IsNodeStopped reports whether it is certain that no process of node runs. A refused connection does not show that.
 	IsNodeStopped func(node topology.Node) bool
+	// IsAddressExclusive reports whether it is certain that the process which answers at the address of node is its only one.
+	// Behind a partition, another machine can have the same address.
+	IsAddressExclusive func(node topology.Node) bool
 	// Seeds are storage nodes to start from. They need only the fields that Caller uses.
 	Seeds []topology.Node
 	// Operator is the name for the report and the audit log.

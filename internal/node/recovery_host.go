@@ -67,7 +67,7 @@ func (h *recoveryHost) DescribeNode() *failoverpb.NodeState {
 		ControlledLocally: n.agent.IsControlledLocally(), RemoteStateId: uint64(n.remoteStateID),
 		ConsentedSyncId: uint64(n.agent.GetConsentedSyncID()), CompleteBarrierId: uint64(n.agent.GetCompleteBarrierID()),
 		MaxClusterVersion: uint32(n.options.Versions.Max), AdmittedStores: n.agent.ListAdmittedStores(),
-		Uninterrupted: n.isUninterrupted(), LocationId: n.verification.locationID,
+		Uninterrupted: n.isUninterrupted(), LocationId: n.verification.locationID, LacksControllerLeader: !n.agent.HasControllerLeader(),
 	}
 	if !state.Uninterrupted {
 		state.StoppedUnixNs, state.RestartedUnixNs = n.verification.watermark.GetRunningUnixNs(), n.verification.startedAt.UnixNano()

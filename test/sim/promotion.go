@@ -112,6 +112,7 @@ func (c *Cluster) NewCoordinator(beforeStep func(*failoverpb.Request) bool) *fai
 	coordinator.CallArbiter, coordinator.ConfirmNoPromotion = c.Arbiter.awaitReply, ClusterName
 	// This stands for a true RecoverOptions.ConfirmPoweredOff.
 	coordinator.IsNodeStopped = func(node topology.Node) bool { return !c.GetProcess(node.ID).IsRunning() }
+	coordinator.IsAddressExclusive = func(topology.Node) bool { return true } // A node has one Process.
 	for _, p := range c.GetNodes() {
 		coordinator.Seeds = append(coordinator.Seeds, p.Spec)
 	}

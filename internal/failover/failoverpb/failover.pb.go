@@ -1940,8 +1940,10 @@ type NodeState struct {
 	// Unless uninterrupted is set, the wall times between which the host may not have run the node. Zero means unknown.
 	StoppedUnixNs   int64 `protobuf:"varint,275,opt,name=stopped_unix_ns,json=stoppedUnixNs,proto3" json:"stopped_unix_ns,omitempty"`
 	RestartedUnixNs int64 `protobuf:"varint,276,opt,name=restarted_unix_ns,json=restartedUnixNs,proto3" json:"restarted_unix_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Whether the node has no current contact with a controller leader, so that it would miss a retirement.
+	LacksControllerLeader bool `protobuf:"varint,290,opt,name=lacks_controller_leader,json=lacksControllerLeader,proto3" json:"lacks_controller_leader,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -2259,6 +2261,13 @@ func (x *NodeState) GetRestartedUnixNs() int64 {
 		return x.RestartedUnixNs
 	}
 	return 0
+}
+
+func (x *NodeState) GetLacksControllerLeader() bool {
+	if x != nil {
+		return x.LacksControllerLeader
+	}
+	return false
 }
 
 // Lease has its timestamps on the wall clock that the node had when it requested the lease.
@@ -2999,7 +3008,7 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\x10has_transactions\x18P \x01(\bR\x0fhasTransactions\x121\n" +
 	"\x14transactions_settled\x18Q \x01(\bR\x13transactionsSettled\x120\n" +
 	"\x14open_requests_listed\x18R \x01(\bR\x12openRequestsListed\x12(\n" +
-	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\xcc\x0e\n" +
+	"\x10open_request_ids\x18S \x03(\tR\x0eopenRequestIdsJ\x04\b\x1f\x10 \"\x85\x0f\n" +
 	"\tNodeState\x123\n" +
 	"\n" +
 	"relocation\x182 \x01(\v2\x13.twinkv.v1.NodeSpecR\n" +
@@ -3050,7 +3059,8 @@ const file_internal_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\fcopy_version\x18\x91\x02 \x01(\x04R\vcopyVersion\x12Y\n" +
 	"\x10min_quorum_sizes\x18\x92\x02 \x03(\v2..twinkv.recovery.NodeState.MinQuorumSizesEntryR\x0eminQuorumSizes\x12'\n" +
 	"\x0fstopped_unix_ns\x18\x93\x02 \x01(\x03R\rstoppedUnixNs\x12+\n" +
-	"\x11restarted_unix_ns\x18\x94\x02 \x01(\x03R\x0frestartedUnixNs\x1aA\n" +
+	"\x11restarted_unix_ns\x18\x94\x02 \x01(\x03R\x0frestartedUnixNs\x127\n" +
+	"\x17lacks_controller_leader\x18\xa2\x02 \x01(\bR\x15lacksControllerLeader\x1aA\n" +
 	"\x13MinQuorumSizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe8\x01\n" +

@@ -245,7 +245,7 @@ func chooseImportTarget(log *lineage.ReplicaLog, candidates []failover.NodeRespo
 }
 
 func executeImport(c *failover.Coordinator, view *failover.ClusterView, plan *importPlan, options ImportOptions) error {
-	if err := retireDeadNodes(c, options.RecoverOptions, plan.report.DeadNodes, describeReason(c, plan.report)); err != nil {
+	if err := retireDeadNodes(c, view, options.RecoverOptions, plan.report.DeadNodes, describeReason(c, plan.report)); err != nil {
 		return err
 	}
 	sender := &importSender{

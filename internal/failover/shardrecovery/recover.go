@@ -54,7 +54,7 @@ func RecoverShards(c *failover.Coordinator, options RecoverOptions) (*twinkvv1.S
 		if err := checkLeaseQuorum(c, survey.view, options, deadNodes); err != nil {
 			return nil, err
 		}
-		if err := retireDeadNodes(c, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
+		if err := retireDeadNodes(c, survey.view, options, deadNodes, c.Operator+" confirmed that they are dead"); err != nil {
 			return nil, err
 		}
 		// The survivors have started repairs meanwhile. completeness still holds, because a retired store learns no later state.
@@ -155,12 +155,17 @@ func surveyShards(c *failover.Coordinator, options RecoverOptions) (*shardSurvey
 }
 
 // retireDeadNodes returns once the serving leases have ended, also those of nodes that were removed or retired earlier.
-func retireDeadNodes(c *failover.Coordinator, options RecoverOptions, names []string, reason string) error {
+func retireDeadNodes(c *failover.Coordinator, view *failover.ClusterView, options RecoverOptions, names []string, reason string) error {
 	if len(names) > 0 {
 		reason = strings.ToValidUTF8(reason[:min(len(reason), controlpb.MaxReasonLength)], "")
 		err := options.RetireNodes(&twinkvv1.RetireNodesRequest{Names: names, ConfirmDataLoss: options.ClusterName, Reason: reason})
 		if err != nil {
 			return fmt.Errorf("retire the dead nodes; no shard is forced yet: %w", err)
+		}
+	}
+	if options.ConfirmPoweredOff == "" {
+		if err := newLeaseQuorum(c, view, names).waitUntilRetirementKnown(c, names); err != nil {
+			return fmt.Errorf("the dead nodes are retired, but no shard is forced yet: %w", err)
 		}
 	}
 	if err := c.Sleep(timing.RetiredLeaseTimeout); err != nil {

@@ -46,6 +46,9 @@ func (a *Agent) usesServingLease() bool {
 	return a.topology != nil && a.topology.ClusterVersion >= version.V6
 }
 
+// HasControllerLeader reports whether the node would learn of a retirement now.
+func (a *Agent) HasControllerLeader() bool { return a.hasLeader(a.environment.GetInstant()) }
+
 // receiveServingLease takes a grant, which may be nil.
 func (a *Agent) receiveServingLease(grant *controlpb.ServingLease) {
 	deadline := env.Instant(grant.GetReportInstant()).Add(timing.ServingLeaseDuration)

@@ -47,6 +47,7 @@ func NewCoordinator(ctx context.Context, endpoints rpc.Endpoints, operator strin
 		return arbiterrpc.SendRequest(ctx, endpoints, address, request)
 	}
 	coordinator.IsNodeStopped = isStoppedLocally
+	coordinator.IsAddressExclusive = func(node topology.Node) bool { return topology.IsLoopbackAddress(node.Addresses.GRPC) }
 	for _, endpoint := range endpoints.Addresses {
 		coordinator.Seeds = append(coordinator.Seeds, topology.Node{Addresses: topology.Addresses{GRPC: endpoint}})
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	twinkvv1 "github.com/puvela/twinkv/api/twinkv/v1"
 	"github.com/puvela/twinkv/internal/core/timing"
@@ -122,4 +123,90 @@ func TestRecoveryOfHalfOfNodesNeedsNoConfirmation(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only the two primary voters are named. The secondary nodes that answer the operator have no controller, and renew the leases of those voters.
+func TestRecoveryCountsSurvivorsWithoutControllers(t *testing.T) {
+	t.Parallel()
+	for _, isIsolatedBeforeProbe := range []bool{true, false} {
+		t.Run(fmt.Sprint("isIsolatedBeforeProbe=", isIsolatedBeforeProbe), func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				startAsyncMaintenance(c)
+				layout := c.GetLayout(0)
+				options := c.MakeRecoverOptions(layout[0].Spec.Name, layout[1].Spec.Name)
+				options.RetireNodes = func(request *twinkvv1.RetireNodesRequest) (failure error) {
+					require.False(t, isIsolatedBeforeProbe, "the refusal must retire nothing")
+					isolateProcesses(c, listNodesWithoutSecondaries(c))
+					isDone := false
+					layout[topology.SlotSecondaryVoter].SubmitAdmin(request, func(_ proto.Message, err error) { isDone, failure = true, err })
+					c.WaitUntil("the response of the controllers", time.Minute, func() bool { return isDone })
+					return failure
+				}
+				if isIsolatedBeforeProbe {
+					isolateProcesses(c, listNodesWithoutSecondaries(c))
+					c.RunFor(10 * time.Second)
+				}
+				coordinator := c.NewCoordinator(nil)
+				coordinator.Caller = partitionedCaller{coordinator.Caller, layout[:2]}
+				_, err := shardrecovery.RecoverShards(coordinator, options)
+				require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
+				require.ErrorContains(t, err, "no contact with the controllers")
+			})
+		})
+	}
+}
+
+// A node has one simulated process, so the replaced store has stopped. The command cannot distinguish that from a store behind the partition.
+func TestRecoveryCountsReplacedStoreThatMayRun(t *testing.T) {
+	t.Parallel()
+	for _, isAdmitted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isAdmitted=", isAdmitted), func(t *testing.T) {
+			simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 3, ShardCount: 1}, func(c *sim.Cluster) {
+				c.WaitUntilSettled()
+				isolated := listNodesWithoutSecondaries(c)
+				index := slices.IndexFunc(isolated, func(p *sim.Process) bool { return p.Spec.Site == simtest.West })
+				replaced := isolated[index]
+				isolated = slices.Delete(isolated, index, index+1)
+				expectedText := replaced.Spec.Name + ", and the 4 dead nodes"
+				if isAdmitted {
+					c.Network.Block(isolated, []*sim.Process{replaced})
+					replaced.RebuildStore()
+					expectedText = "the earlier stores of " + replaced.Spec.Name
+				}
+				startAsyncMaintenance(c)
+				isolateProcesses(c, isolated)
+				if !isAdmitted {
+					replaced.WipeDisk()
+					replaced.Start()
+					c.RunFor(10 * time.Second)
+				}
+				options := c.MakeRecoverOptions(replaced.Spec.Name)
+				for _, p := range isolated {
+					options.DeadNodes = append(options.DeadNodes, p.Spec.Name)
+				}
+				coordinator := c.NewCoordinator(nil)
+				coordinator.IsAddressExclusive = func(topology.Node) bool { return false }
+				coordinator.Caller = partitionedCaller{coordinator.Caller, isolated}
+				_, err := shardrecovery.RecoverShards(coordinator, options)
+				require.ErrorIs(t, err, shardrecovery.ErrDeadNodesMayServe)
+				require.ErrorContains(t, err, expectedText)
+			})
+		})
+	}
+}
+
+// Both dead nodes have had contact with the new store, so they are only half of the nodes that they count.
+func TestRecoveryIgnoresKnownReplacement(t *testing.T) {
+	t.Parallel()
+	simtest.RunScenario(t, sim.Options{Seed: *simtest.FirstSeed, NodeCount: 2, ShardCount: 1}, func(c *sim.Cluster) {
+		c.WaitUntilSettled()
+		c.GetLayout(0)[topology.SlotSecondaryVoter].RebuildStore()
+		startAsyncMaintenance(c)
+		coordinator := c.NewCoordinator(nil)
+		coordinator.IsAddressExclusive = func(topology.Node) bool { return false }
+		isServed, err := recoverWithCoordinator(c, t, coordinator, c.GetSiteNodes(simtest.East), "")
+		require.NoError(t, err)
+		require.False(t, isServed)
+	})
 }
