@@ -63,7 +63,7 @@ The retirement starts the repairs, which used to follow the forced entry by mill
 Those two nodes are in history B above, so no rule of theirs can stop them without stopping a site that runs alone and loses its controllers. A fixed size of half of all nodes, or a time limit on a reduced size, would do just that.
 So the command must know. The controllers store a lower bound of each node's size: a lower size is committed before it is granted, and a higher one after the node has acknowledged it.
 `dr recover` and `dr import` count the dead nodes that are not [known to be stopped](../bugs/connection-reset-counts-as-stopped.md). If these reach the bound of one of them, the command refuses before the retirement, until `--confirm-powered-off` (`TestRecoveryRefusesMinorityWithEarlierQuorumSize`).
-That also covers a hidden majority, and [nodes that were removed during the partition](../bugs/recover-ignores-removed-running-node.md). `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
+That also covers a hidden majority, and [nodes that were removed during the partition](../bugs/recover-ignores-removed-running-node.md). [Replaced stores](../bugs/recover-ignores-replaced-running-store.md) and [survivors without controllers](../bugs/recover-ignores-survivors-without-controllers.md) count too. `--confirm-data-loss` was not reused, because it would waive the checks of the logs too.
 
 It costs one controller commit and one control copy whenever half of the number of running nodes changes, and a second run of the command after most running machines have lost power.
 
