@@ -35,6 +35,10 @@
 | All, stopped early | 100 Mbit/s, 70% | 7 | 3 | 2 | 311 |
 | All with prints, stopped early | The same | 3 | 3 | 0 | 377 |
 | All | 100 Mbit/s, 30% | 100 | 0 | 0 | 239 |
+| All, with the timeout of 2 s | 100 Mbit/s, 70% | 58 | 1 | 0 | 178 |
+| The same, and 7 s more between the drops | 1 Gbit/s, 70% | 48 | 6 | 5 | 183 |
+
+The last two series waited up to 60 s before each drop for a load average below 150. Two of their seven failed drops had one below 120, so a shortage of CPU is not proven to be the only cause. No run lost a write or gave a wrong answer.
 
 **Cost.** Up to 256 MiB more memory on a leader during a backlog in sync, and one lookup in the configuration for each acknowledgment of a learner. The CPU time was not measured.
 A voter that is slow by itself within 15 s after a link outage keeps its vote until then, unless another connection rules out the link. That was [a regression](narrow-voter-keeps-votes-after-drop.md) at first.

@@ -3,6 +3,7 @@ package transactions
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -128,8 +129,12 @@ func TestDroppedResolutionOmitsAdditionAfterLaterDelete(t *testing.T) {
 // The second promotion also drops the apply. Its export closes the last transaction with a repair that omits the retried put.
 func TestDroppedResolutionOmitsAdditionAfterRepairedRetry(t *testing.T) {
 	t.Parallel()
-	for _, noteShard := range []base.ShardID{1, 2} {
-		t.Run(fmt.Sprintf("shard=%d", noteShard), func(t *testing.T) {
+	for _, testCase := range []struct {
+		noteShard      base.ShardID
+		firstItemIndex int
+	}{{1, 0}, {2, 0}, {1, 1}, {2, 1}} {
+		noteShard := testCase.noteShard
+		t.Run(fmt.Sprintf("shard=%d,first=%d", noteShard, testCase.firstItemIndex), func(t *testing.T) {
 			runDisaster(t, func(d *disaster) {
 				var retried command.Request
 				dropTransactions(d, promotion.PromoteOptions{}, func() {
@@ -142,7 +147,9 @@ func TestDroppedResolutionOmitsAdditionAfterRepairedRetry(t *testing.T) {
 				d.requireRetries([]command.Request{retried}, false)
 				d.dropInSecondPromotion(func() {
 					d.applyExports()
-					d.resolveFirstItems(3)
+					outcomes := d.resolveItems(command.ReapplyForce, d.listOpenItems()[testCase.firstItemIndex:3]...)
+					require.Equal(t, slices.Repeat([]reconcile.Outcome{reconcile.OutcomeApplied}, 3-testCase.firstItemIndex), outcomes)
+					d.RunFor(time.Second)
 				})
 				d.applyExports()
 				d.resolveAllItems()
