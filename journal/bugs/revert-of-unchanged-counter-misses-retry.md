@@ -6,5 +6,5 @@
 - **Fix.** A revert also writes the keys whose writes cancel, including absent ones, unless their shard answers in sync after the compared snapshot. No promotion can then drop a reverted write. Such a key has the rules of any other: a retry makes the revert a conflict, and fails with `partly_reverted` after its resolution.
 - **Cost.** Outside sync, a revert writes every key that was written since its target, also when it is repeated. Those keys get new versions, and a client's write of one fails the revert. Its report counts only the keys that differ. In every mode, the nodes send those keys to the command.
 - **Rejected.** The promoted shard could record the keys of each skipped, open or discarded transaction, and exempt them when the revert returns. That list has no bound, and no export would carry it through a second promotion.
-- **Left.** The export of a revert that version 5 has executed lacks those keys (`TestKnownIssueEarlierRevertOmitsUnchangedCounter`).
+- **Left.** The export of a revert that version 5 has executed lacks those keys (`TestKnownIssueEarlierRevertOmitsUnchangedCounter`). The `revert --dry-run` of version 5 counts those keys as changed at cluster version 6, where the nodes refuse its real revert.
 - **Tests.** `TestRetryBeforeReturnOfRevertOfUnchangedKeyCountsOnce`, `TestRevertInSyncKeepsVersionOfUnchangedKey`.

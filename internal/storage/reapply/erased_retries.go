@@ -54,8 +54,8 @@ func (t *Transaction) hasOnlyAdditionsSince(key []byte, replaced replacement) (b
 	return current.Version == 0 || replaced.hasVersion(current.Version) || replaced.hasVersion(origin.Version) || origin.WasAbsent && origin.Version > replaced.writeVersion, err
 }
 
-// findErasure takes a write of a transaction whose last retry had the entry with the version lastRetry, or zero if that is unknown.
-func (t *Transaction) findErasure(write *command.ExportedWrite, lastRetry base.Version) (erasure, error) {
+// findErasure takes a write of part, whose last retry had the entry with the version lastRetry, or zero if that is unknown.
+func (t *Transaction) findErasure(part *command.Reapplication, write *command.ExportedWrite, lastRetry base.Version) (erasure, error) {
 	if t.progress == nil || t.progress.LostRecords&KeyRecords != 0 {
 		return erasureUnknown, nil
 	}
@@ -64,6 +64,9 @@ func (t *Transaction) findErasure(write *command.ExportedWrite, lastRetry base.V
 		return erasureNone, err
 	} else if replaced.entryVersion == 0 || replaced.entryVersion < lastRetry {
 		return t.findEarlierReapplication(write, lastRetry)
+	}
+	if isLater, err := t.followsResolvedRequest(part, replaced); isLater || err != nil {
+		return erasureNone, err
 	}
 	if isOverwritten, err := t.findRetriedReplacement(write.Key); isOverwritten || err != nil {
 		return erasureNone, err
@@ -109,7 +112,7 @@ func (t *Transaction) checkErasedRetry(part *command.Reapplication) (conflict, e
 		if write.IsCondition || lastRetry == 0 {
 			return 0, nil
 		}
-		erased, err := t.findErasure(write, lastRetry)
+		erased, err := t.findErasure(part, write, lastRetry)
 		return selectStatus(erased != erasureNone, command.StatusDependent), err
 	})
 }
@@ -121,7 +124,7 @@ func (t *Transaction) checkRepair(part *command.Reapplication) (found conflict, 
 		if part.Writes[index].IsCondition {
 			continue
 		}
-		switch erased, err := t.findErasure(&part.Writes[index], t.lastRetry); {
+		switch erased, err := t.findErasure(part, &part.Writes[index], t.lastRetry); {
 		case erased == erasureUnknown || err != nil:
 			return conflict{command.StatusPresenceUnknown, index}, true, err
 		case erased == erasureCertain:

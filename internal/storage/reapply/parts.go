@@ -45,6 +45,7 @@ func (t *Transaction) CheckPart(part *command.Reapplication) (command.Result, er
 	if err := t.loadPartHistory(part); err != nil {
 		return command.Result{}, err
 	}
+	t.recordResolvedRequest(part)
 	if t.presence == presencePart { // Below version.V6, the request ID of a reapplied transaction looks like that of a retained part.
 		if isExecuted, err := t.findExecutedMark(); !isExecuted || !t.header.Part.IsHome() || err != nil {
 			return command.Result{Status: command.StatusPartRecovered}, err

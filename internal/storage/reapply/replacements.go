@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/puvela/twinkv/internal/core/base"
+	"github.com/puvela/twinkv/internal/core/codec"
 	"github.com/puvela/twinkv/internal/core/command"
 )
 
@@ -18,6 +19,9 @@ const (
 	// reappliedSuffix ends the ID of the record of the last exported put or addition of a key in a shard with diverged entries. Transaction is
 	// the version of its entry, and Payload its position.
 	reappliedSuffix = "\x1b"
+	// resolvedRequestSuffix ends the ID of the record of a request that is also a conflict of the previous export. Its key is the
+	// fingerprint, and Transaction is the version of the last entry that has validated a resolution of that conflict.
+	resolvedRequestSuffix = "\x1d"
 )
 
 // lowestPosition precedes every transaction of an export.
@@ -44,6 +48,24 @@ func (t *Transaction) loadEarlierReplacement(key []byte) (replacement, error) {
 		return replacement{}, err
 	}
 	return found, err
+}
+
+// recordResolvedRequest precedes the validation of part in a resolution. The next export may have a client's retry of its request.
+func (t *Transaction) recordResolvedRequest(part *command.Reapplication) {
+	next, fingerprint := t.header.GetID().Generation+1, t.getRequest(part).Fingerprint
+	if t.header.IsResolution() && fingerprint != 0 && t.state.FindProgress(next) != nil {
+		t.selectRecords(next).storeKeyRecord(codec.AppendUint64(nil, fingerprint), resolvedRequestSuffix, Record{Transaction: t.context.Version})
+	}
+}
+
+// followsResolvedRequest reports whether replaced is from the previous export, and does not precede the resolution of the request of
+// part in that export. That resolution has repaired the retry in its original order, so replaced is no erasure.
+func (t *Transaction) followsResolvedRequest(part *command.Reapplication, replaced replacement) (bool, error) {
+	if replaced.position != lowestPosition || t.header.GetID().Generation < t.header.Generation {
+		return false, nil
+	}
+	resolved, isFound, err := t.records.loadKeyRecord(codec.AppendUint64(nil, t.getRequest(part).Fingerprint), resolvedRequestSuffix)
+	return isFound && resolved.Transaction <= replaced.entryVersion, err
 }
 
 func (s recordSet) loadLastReplacement(key []byte) (replacement, error) {

@@ -300,6 +300,7 @@ func (t *Transaction) validateResolution(part *command.Reapplication) (result co
 	if t.header.Action == command.ReapplyDiscard {
 		return command.Result{}, false, nil
 	}
+	t.recordResolvedRequest(part)
 	var obsolete conflict
 	var isRepair bool
 	if t.lastRetry != 0 {
