@@ -21,3 +21,4 @@ An exact fix needs the age of the token from the server.
 **Test.** `test_late_first_token_fails_commit_with_shared_request_id` in clients/test/test_retries.py, and `TestKnownIssuePythonCommitTakesFirstTokenAfterRecovery`.
 
 **Cost.** On a cluster that has been promoted, a new client's first commit with the caller's request ID fails once if its get takes over 2 s.
+An independent test saw that in 12 of 12 cases with a hung first endpoint. A process that commits only once then fails at every start.

@@ -15,7 +15,7 @@ The README lists the open bugs. These are the unfinished parts and the leads wit
 | Request IDs | One run of the promise check flagged two `request-id-applies-once` cases, which were read as errors of the checker but not confirmed |
 | Tests that depend on the random stream | `TestBusyHostChangesNoRole` fails in 2 of 50 seeds; see [Throttled nodes](throttled-nodes.md#the-signal) and `TestKnownIssuePausesOfBusyHostMoveLeaders`. `TestSwitchoverWithoutMajorityInNewSitePermitsPromotion` and `TestPlannedStopOfAllNodesAddsNoThirdVoter` each failed on one commit, and in none of 60 seeds since |
 | No leader after a promotion | `TestConsistentPromotionAfterBothSitesRequests` failed once on a2eb0add, and passed in 42 further runs. A scan got `not_leader` for 9 s after `dr promote --consistent`. west-2 and west-4 had declared themselves slow 0.5 s before it, and west-4 activated 16 ms after the others, which suspected it meanwhile. 800 simulations with slow disks and a late activation did not repeat it, nor did 40 real runs with both nodes forced to be slow, or 52 at a load average of 50 to 140 on 32 cores |
-| Unexplained failures under load | `TestProxyCallsSucceedWhileNodeHangs` failed once. `TestAccessLogCountsEveryInterface` once counted each request of the CLI twice, in a cluster that was 1 s old. That fits a redirection, which was not confirmed; the test now waits for settled shards, with the same assertions |
+| Unexplained failures under load | `TestProxyCallsSucceedWhileNodeHangs` failed once. So did `TestPausedProxyAppliesNoRejectedWriteAfterPromotion`, at a load average of 300 and after its promotion had begun; the assertion was not recorded, and 261 repetitions passed. `TestAccessLogCountsEveryInterface` once counted each request of the CLI twice, in a cluster that was 1 s old. That fits a redirection, which was not confirmed; the test now waits for settled shards, with the same assertions |
 | A link process that did not listen | In one CI run on 7ebb1220, the link emulator of release 3 ran for 2 minutes without accepting a connection, before any server of `TestCopiedDisksRefuseLaterToken` had started. 25,719 starts of that binary under load did not repeat it, and its start has no blocking call. The error now includes the last dial error and the log |
 | The manual | The figures under "Measured on an earlier release" in performance.md have not been repeated since cluster version 3 |
 | Weaker tests | `ForgetUnusedState` ignores a surviving controller that alone knows the later state. `ErrPartsMerged` exempts a shard from the checks of an export in the random promotions, and its transfers in the random recoveries. On real processes, only an `apply` checks the export of removed writes. A fifth of the random promotions are plain, instead of two fifths |
