@@ -10,3 +10,12 @@
 - **Left.** If the request is a transfer, and no later put of the first export is resolved before its retry, that stays `possibly_applied` (`TestKnownIssueRepairedTransferStaysPossiblyApplied`).
   The values are right, and it did so before this fix. Its cause has not been examined. `TestRandomResolutionsAroundRetries` did not find the bug, and has not been extended.
 - **Tests.** `test/sim/transactions/reconcile_repeated_request_test.go`.
+
+## Open after an independent test
+
+Both cases leave a wrong value without an error. They were found too late for an attempt.
+
+| Case | Cause, by reading | Untried fix | Test |
+|---|---|---|---|
+| The retried write is resolved before the earlier put, which then erases it. Version 5 loses it too; the commit before this fix did not, but was wrong in the listed order | `recordResolvedRequest` also records a resolution that has repaired nothing | Compare the positions in the export instead of the order of the resolutions | `TestKnownIssueResolutionBeforeEarlierPutLosesRetry` |
+| The first conflict is discarded and the second applied, which then follows a later write. Version 5 does not have it | `validateResolution` returns for a discard before it records the request | Record discards too | `TestKnownIssueRetryOfDiscardedConflictErasesLaterPut` |

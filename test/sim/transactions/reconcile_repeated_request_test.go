@@ -79,3 +79,46 @@ func TestKnownIssueRepairedTransferStaysPossiblyApplied(t *testing.T) {
 		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotContains(t, outcomes, reconcile.OutcomePossiblyApplied) })
 	})
 }
+
+// The addition is resolved before the earlier put, which then erases its retry. The conflict of the second export does not repair that.
+func TestKnownIssueResolutionBeforeEarlierPutLosesRetry(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		retried := d.listConflicts([]command.Write{d.makePut(1, 300)}, []command.Write{d.makeAddition(1, 7)})[1:]
+		d.dropInSecondPromotion(func() {
+			d.resolveFirstItems(1)
+			d.requireRetries(retried, false)
+			d.RunFor(time.Second)
+		}, func() { d.requireRetries(retried, false) })
+		d.applyExports()
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeAlreadyApplied}, d.resolveItems(command.ReapplyForce, d.listOpenItems()[1]))
+		outcomes := d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Len(t, outcomes, 2)
+		require.Empty(t, d.listOpenItems())
+		if outcomes[1] == reconcile.OutcomeAlreadyApplied {
+			d.requireBalances(100, 300)
+		} else {
+			d.requireBalances(100, 307)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, reconcile.OutcomeApplied, outcomes[1]) })
+	})
+}
+
+// A discard does not record its request for the second export, which then repairs the retry after the later put.
+func TestKnownIssueRetryOfDiscardedConflictErasesLaterPut(t *testing.T) {
+	runDisaster(t, func(d *disaster) {
+		d.listRetryInBothExports([]command.Write{d.makePut(1, 400)}, d.makePut(1, 500), false)
+		d.applyExports()
+		d.resolveFirstItems(1)
+		require.Equal(t, []reconcile.Outcome{reconcile.OutcomeDiscarded}, d.resolveItems(command.ReapplyDiscard, d.listOpenItems()[0]))
+		d.resolveFirstItems(1)
+		d.requireBalances(100, 500)
+		outcomes := d.resolveItems(command.ReapplyForce, d.listOpenItems()...)
+		require.Len(t, outcomes, 1)
+		if outcomes[0] == reconcile.OutcomeApplied {
+			d.requireBalances(100, 400)
+		} else {
+			d.requireBalances(100, 500)
+		}
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.NotEqual(t, reconcile.OutcomeApplied, outcomes[0]) })
+	})
+}
