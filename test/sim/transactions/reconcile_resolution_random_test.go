@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/puvela/twinkv/internal/core/base"
 	"github.com/puvela/twinkv/internal/core/command"
+	"github.com/puvela/twinkv/internal/dev/knownissue"
 	"github.com/puvela/twinkv/internal/failover/failoverpb"
 	"github.com/puvela/twinkv/internal/failover/promotion"
 	"github.com/puvela/twinkv/internal/failover/reconcile"
@@ -68,16 +70,25 @@ func (d *disaster) drawGroupWrites(group int) (writes []command.Write) {
 func TestRandomResolutionsAroundRetries(t *testing.T) {
 	for seed := *simtest.FirstSeed; seed < *simtest.FirstSeed+*simtest.SeedCount; seed++ {
 		for _, hasSecondPromotion := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) { runResolutionsAroundRetries(t, seed, hasSecondPromotion) })
+			t.Run(fmt.Sprintf("%d/second=%t", seed, hasSecondPromotion), func(t *testing.T) {
+				runResolutionsAroundRetries(t, seed, hasSecondPromotion, func(reasons []reconcile.Reason) { require.Empty(t, reasons) })
+			})
 		}
 	}
 }
 
-func runResolutionsAroundRetries(t *testing.T, seed uint64, hasSecondPromotion bool) {
+// The cause is unknown, so this replays a seed.
+func TestKnownIssueRerunReportsResolvedConflict(t *testing.T) {
+	runResolutionsAroundRetries(t, 9300015, true, func(reasons []reconcile.Reason) {
+		knownissue.ExpectFailure(t, func(t assert.TestingT) { assert.Empty(t, reasons) })
+	})
+}
+
+func runResolutionsAroundRetries(t *testing.T, seed uint64, hasSecondPromotion bool, checkRerun func([]reconcile.Reason)) {
 	t.Parallel()
 	simtest.RunScenario(t, sim.Options{Seed: seed, ShardCount: 4}, func(c *sim.Cluster) {
 		losses := []transactionLoss{dropTransactions, removeSlowTransactions, dropWithoutEntries}
-		newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion)
+		newDisaster(t, c).checkResolutionsAroundRetries(losses[seed%3], hasSecondPromotion, checkRerun)
 	})
 }
 
@@ -98,7 +109,7 @@ func (d *disaster) applyFirstTransactions() {
 	d.RunFor(time.Second)
 }
 
-func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss, hasSecondPromotion bool) {
+func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLoss, hasSecondPromotion bool, checkRerun func([]reconcile.Reason)) {
 	d.putInitialGroupValues(1)
 	var expected map[string]string
 	var requests []command.Request
@@ -180,7 +191,7 @@ func (d *disaster) checkResolutionsAroundRetries(loseTransactions transactionLos
 	require.Empty(d.t, d.listOpenItems())
 	require.Equal(d.t, expected, d.readAllValues())
 	d.requireRetries(requests, true)
-	require.Empty(d.t, d.applyExports())
+	checkRerun(d.applyExports())
 	require.Equal(d.t, expected, d.readAllValues())
 }
 
