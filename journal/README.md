@@ -173,6 +173,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The final check of cluster version 5](runs/final-check.md)
 - [The final check of cluster version 6](runs/final-check-version-6.md)
 - [Runs of the independent check](runs/independent-check-runs.md)
+- [The last seeds and scripts of cluster version 6](runs/last-sweeps-version-6.md)
 - [The national run](runs/national.md)
 - [Following the manual as an operator](runs/operator-review.md)
 - [What delays writes in an outage on two cores](runs/outage-latency.md)
